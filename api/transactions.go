@@ -79,8 +79,9 @@ type Postings struct {
 	RevertedMore bool             `json:"reverted_more,omitempty"`
 }
 
-// An AccountPosting is a posting, and the receipt of its entry.
+// An AccountPosting is a posting, its entry, and the receipt of that.
 type AccountPosting struct {
+	Entry   chain.Payment `json:"entry"`
 	Posting tx.Posting    `json:"posting"`
 	Receipt chain.Receipt `json:"receipt"`
 }

@@ -105,7 +105,7 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
 	if cluster != nil {
 		cluster.StrandOrphans(ctx, r)
-		haltErr = errors.Join(cluster.JoinCold(ctx, r), cluster.LoseKey(ctx, r), cluster.LoseRecords(ctx, r), cluster.FailSingly(ctx, r))
+		haltErr = errors.Join(cluster.JoinCold(ctx, r), cluster.LoseKey(ctx, r), cluster.LoseRecords(ctx, r), cluster.LoseQuorum(ctx, r), cluster.FailSingly(ctx, r))
 	}
 	tokenErr := drill.TryTokens(ctx, r)
 	r.Surge(ctx)

@@ -111,6 +111,9 @@ func (a *Arrears) joined(runs []OrphanRun) (open [openRuns]OrphanRun) {
 	return open
 }
 
+// IsCensus reports that they stand for no arrears, and only have the ledger note how many accounts it has.
+func (a *Arrears) IsCensus() bool { return *a == Arrears{Fork: a.Fork, Last: a.Last} }
+
 // isSound reports that every method of the arrears ends soon, and means what it says.
 func (a *Arrears) isSound() bool {
 	if a.From == 0 || a.Tip.Seq < a.From || a.Tip.Seq-a.From >= MostOrphans || a.Tip.Seq >= 1<<62 || a.Next < a.From || a.Next > a.Tip.Seq+1 || a.Used < 0 {
@@ -146,6 +149,9 @@ type Instalment struct {
 
 // SetsTip reports that the instalment needs a certificate.
 func (in *Instalment) SetsTip() bool { return in.Tip != BatchRef{} }
+
+// IsCensus reports that the instalment only has the ledger note how many accounts it has.
+func (in *Instalment) IsCensus() bool { return *in == Instalment{Fork: in.Fork} }
 
 // Hash covers every field.
 func (in *Instalment) Hash() Hash {

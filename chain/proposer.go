@@ -28,12 +28,12 @@ func (s *Set) Draw(seed Hash, height Height) Rota {
 	rota := make(Rota, 0, rotaTurns)
 	var drawn []int
 	for len(rota) < rotaTurns {
-		if len(drawn) == min(Lap, s.Len()) {
+		if len(drawn) == min(Lap, len(s.voters)) {
 			drawn = drawn[:0]
 		}
 		i := s.drawWithout(drawn, dice.Uint64())
 		at, _ := slices.BinarySearch(drawn, i)
-		drawn, rota = slices.Insert(drawn, at, i), append(rota, s.members[i].Key)
+		drawn, rota = slices.Insert(drawn, at, i), append(rota, s.voters[i].Key)
 	}
 	return rota
 }
@@ -41,15 +41,15 @@ func (s *Set) Draw(seed Hash, height Height) Rota {
 // drawWithout lays the stakes end to end, leaves out those at some rising indexes,
 // and returns whose is at the fraction chance/2^64 of the way.
 func (s *Set) drawWithout(skipped []int, chance uint64) int {
-	left := s.total
+	left := s.Voting()
 	for _, i := range skipped {
-		left -= s.members[i].Stake
+		left -= s.voters[i].Stake
 	}
 	offset, _ := bits.Mul64(chance, uint64(left))
 	point := Stake(offset)
 	for _, i := range skipped {
-		if point >= s.ends[i]-s.members[i].Stake {
-			point += s.members[i].Stake
+		if point >= s.ends[i]-s.voters[i].Stake {
+			point += s.voters[i].Stake
 		}
 	}
 	i, _ := slices.BinarySearch(s.ends, point+1)

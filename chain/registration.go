@@ -53,6 +53,8 @@ func (r *Registration) Check() error {
 	switch {
 	case r.Key.Forgeable():
 		return fmt.Errorf("key %s is missing or of small order, so anyone could sign for it", r.Key)
+	case r.Key == Keyless:
+		return fmt.Errorf("key %s stands for suspended validators, and nobody can sign for it", r.Key)
 	case r.Stake > MaxStake:
 		return fmt.Errorf("stake %d is over the limit of %d", r.Stake, MaxStake)
 	case len(r.Address) > MaxAddressBytes:

@@ -86,7 +86,7 @@ func ReadReplay(body []byte) (*Replay, error) {
 	for i := range min(b.Len(), ReplayEntries) {
 		packed = append(packed, new(b.Payment(i)).Signature[:]...)
 	}
-	if _, err := binary.Decode(packed, binary.BigEndian, r); err != nil || !bytes.HasPrefix(body, r.Entries()) || !r.Arrears.isSound() {
+	if _, err := binary.Decode(packed, binary.BigEndian, r); err != nil || !bytes.HasPrefix(body, r.Entries()) || (!r.Arrears.isSound() && !r.Arrears.IsCensus()) {
 		return nil, errors.New("the entries that begin its replay are malformed")
 	}
 	return r, nil

@@ -14,6 +14,11 @@ import (
 const (
 	MinEpoch         = time.Second
 	MaxBlockInterval = time.Minute
+	// DefaultBlockInterval is under what a block takes across sites, and keeps a chain in one site to ten blocks a second.
+	DefaultBlockInterval = 100 * time.Millisecond
+	// DefaultSuspendAfter outlasts a reboot, and MinSuspendAfter a change of the anchor's leader.
+	DefaultSuspendAfter = 5 * time.Minute
+	MinSuspendAfter     = 20 * time.Second
 )
 
 // FirstProtocol is the protocol's version on a chain whose log names no other.
@@ -33,13 +38,15 @@ type Rules struct {
 	// Escrow has the anchor take deposits and claims. MaxOutflow is the most that it pays on claims in any hour.
 	Escrow     bool
 	MaxOutflow uint64
+	// SuspendAfter is how long a validator may be unable to vote before the anchor suspends it. With 0 it suspends nobody.
+	SuspendAfter time.Duration
 }
 
 // Rules returns those that the chain starts with.
 func (g *Genesis) Rules() Rules {
 	return Rules{
 		LedgerRules: g.LedgerRules(), BlockInterval: g.BlockInterval, Epoch: g.Epoch,
-		MaxValidators: g.MaxValidators, Protocol: FirstProtocol, AnchorKey: g.Anchor,
+		MaxValidators: g.MaxValidators, Protocol: FirstProtocol, AnchorKey: g.Anchor, SuspendAfter: DefaultSuspendAfter,
 	}
 }
 
@@ -92,6 +99,7 @@ func (r *Rules) list() []rule {
 		ruleFor("anchor_key", &r.AnchorKey, parseKey, aKey),
 		ruleFor("escrow", &r.Escrow, strconv.ParseBool, "true or false"),
 		ruleFor("max_outflow", &r.MaxOutflow, parseUint, aNumber),
+		ruleFor("suspend_after", &r.SuspendAfter, time.ParseDuration, aDuration),
 	)
 }
 
@@ -181,6 +189,8 @@ func (r Rules) checkAfter(before Rules) error {
 		return fmt.Errorf("block_interval would be %s while an epoch is %s; it must be shorter, or no deadline could be met", r.BlockInterval, shortestEpoch)
 	case r.Escrow && !before.Escrow && r.MaxOutflow == 0:
 		return errors.New("escrow=true needs a max_outflow above 0, or no withdrawal could be claimed")
+	case r.SuspendAfter != 0 && r.SuspendAfter < MinSuspendAfter:
+		return fmt.Errorf("suspend_after is %s; want at least %s, or 0s to suspend nobody", r.SuspendAfter, MinSuspendAfter)
 	case r.AnchorKey.Forgeable():
 		return errors.New("anchor_key is one that anyone could sign for")
 	}

@@ -21,12 +21,12 @@ type Validator struct {
 
 // A Set is the validators that sign a block, largest stake first. It never changes.
 type Set struct {
-	members []Validator
-	index   map[Key]int
-	// ends has the stake up to and including each member's.
-	ends  []Stake
-	total Stake
-	hash  Hash
+	members, voters, seated []Validator
+	index                   map[Key]int
+	// ends has the stake up to and including each voter's.
+	ends           []Stake
+	total, keyless Stake
+	hash           Hash
 }
 
 // NewSet picks the limit largest stakes, with ties going to the lower key.
@@ -43,9 +43,18 @@ func NewSet(candidates []Validator, limit int) *Set {
 	for i, v := range s.members {
 		s.index[v.Key] = i
 		s.total += v.Stake
-		s.ends = append(s.ends, s.total)
 		s.hash = Digest("kestrel/set/v1", []Hash{s.hash, Hash(v.Key)}, uint64(v.Stake))
+		if v.Key == Keyless {
+			s.keyless = v.Stake
+		} else {
+			s.ends = append(s.ends, s.Voting())
+		}
 	}
+	s.voters = s.members
+	if i, found := s.index[Keyless]; found {
+		s.voters = slices.Concat(s.members[:i], s.members[i+1:])
+	}
+	s.seated = s.voters
 	return s
 }
 
@@ -55,7 +64,7 @@ func (s *Set) Len() int { return len(s.members) }
 // At returns the validator with the given index.
 func (s *Set) At(i int) Validator { return s.members[i] }
 
-// Members returns all validators. The caller must not change the slice.
+// Members returns all validators, with Keyless if some are suspended. The caller must not change the slice.
 func (s *Set) Members() []Validator { return s.members }
 
 // Index finds a validator by key.
@@ -70,7 +79,7 @@ func (s *Set) Has(key Key) bool {
 	return ok
 }
 
-// Total returns the set's whole stake.
+// Total returns the stake of the members, of which a quorum needs over two-thirds.
 func (s *Set) Total() Stake { return s.total }
 
 // Hash commits to the keys and stakes.
@@ -79,8 +88,8 @@ func (s *Set) Hash() Hash { return s.hash }
 // IsQuorum reports whether stake is strictly more than two-thirds of the set's.
 func (s *Set) IsQuorum(stake Stake) bool { return 3*stake > 2*s.total }
 
-// MeetsEveryQuorum reports whether stake is strictly more than a third of the set's.
-func (s *Set) MeetsEveryQuorum(stake Stake) bool { return 3*stake > s.total }
+// MeetsEveryQuorum reports whether stake is strictly more than a third of the Whole, and so includes an honest validator too.
+func (s *Set) MeetsEveryQuorum(stake Stake) bool { return 3*stake > s.Whole() }
 
 // StakeOf sums the stake of the validators that match.
 func (s *Set) StakeOf(match func(Key) bool) Stake {

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing.T) {
@@ -28,11 +29,11 @@ func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing
 		_ = net.Probe(ctx, 0, history, func(r io.Reader) error { return json.NewDecoder(r).Decode(&page) })
 		return len(page.Reverted)
 	}
-	rows := []client.Order{{To: payee, Amount: 1}, {To: payee, Amount: 10}}
+	payroll := client.Payroll{Name: "invoices", Rows: []tx.Transfer{{To: payee, Amount: 1}, {To: payee, Amount: 10}}}
 	order, dated := client.Order{Key: "a", To: payee, Amount: 100}, client.Order{Key: "b", Placed: time.Now(), To: payee, Amount: 1000}
 
-	holdProofs := func([]client.PayrollOutcome) error { net.Hold(); return nil } // once the seal is final
-	must.Get(device().PayMany(ctx, client.Payroll{Name: "invoices", Orders: rows, Sending: holdProofs}, client.Committed))
+	net.Hold()
+	must.Get(device().Pay(ctx, client.Order{Key: payroll.Name, Transfers: payroll.Rows}, client.Committed)) // which is the same order
 	must.Get(device().Pay(ctx, order, client.Committed))
 	must.Get(device().Pay(ctx, dated, client.Committed))
 	net.Register()
@@ -47,7 +48,7 @@ func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing
 
 	var repeats sync.WaitGroup
 	repeats.Go(func() {
-		if _, err := device().PayMany(ctx, client.Payroll{Name: "invoices", Orders: append(rows, client.Order{To: payee, Amount: 10_000})}, client.Final); err != nil {
+		if _, err := device().PayPayroll(ctx, payroll); err != nil {
 			t.Errorf("the payroll: %v", err)
 		}
 	})
@@ -69,7 +70,7 @@ func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing
 	must.Pass(t, errors.Join(net.Process(1).Resume(), net.Process(3).Resume()))
 	repeats.Wait()
 	must.Get(device().Pay(ctx, client.Order{To: payee, Amount: 100_000}, client.Final))
-	if account := must.Get(net.Client().Account(ctx, payee)); account.Committed.Balance != 111_111 {
-		t.Errorf("the payee has %d, want 111111", account.Committed.Balance)
+	if account := must.Get(net.Client().Account(ctx, payee)); account.Committed.Balance != 101_111 {
+		t.Errorf("the payee has %d, want 101111", account.Committed.Balance)
 	}
 }

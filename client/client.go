@@ -1,5 +1,5 @@
 // Package client is the library for wallets and exchanges. It pays each order
-// once, signs and resends its payments, fails over between nodes, and waits for outcomes.
+// once, signs and resends its transactions, fails over between nodes, and waits for outcomes.
 //
 // It trusts the genesis file and no single node. An outcome counts only with a
 // proof: a quorum's certificate on the fork that the anchor requires now, or

@@ -19,7 +19,9 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -38,7 +40,7 @@ func TestThroughAReset(t *testing.T) {
 		t.Fatalf("with proofs held, got %+v", r)
 	}
 	id := before.Receipt.ID
-	stuck := net.Client(claiming(t, chain.StatusCommitted, fetchProof(t, net.URLs[3], id)))
+	stuck := net.Client(claiming(t, chain.StatusCommitted, receiptproof.Transaction{Proof: *fetchProof(t, net.URLs[3], id), Bytes: before.Transaction.Bytes()}))
 	if _, err := stuck.Wait(ctx, id, client.Committed); err != nil {
 		t.Fatalf("the certificate should count until the reset: %v", err)
 	}
@@ -130,7 +132,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		must.Get(c.Settle(ctx, rival, client.Committed))
 		must.Pass(t, c.Send(ctx, p))
 		net.Release()
-		if outcome, err := w.Settle(ctx, p, client.Committed); err != nil || outcome.Receipt.Reason != chain.ReasonReplaced {
+		if outcome, err := c.Settle(ctx, p, client.Committed); err != nil || outcome.Receipt.Reason != chain.ReasonReplaced {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
 		if user, err := c.ByNonce(ctx, p.From, 0); err != nil || *user.Payment != *rival {
@@ -139,6 +141,10 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		if _, err := c.ByNonce(ctx, p.From, 1); !errors.Is(err, client.ErrUnknown) {
 			t.Errorf("an unused nonce gave %v", err)
 		}
+		if _, err := w.Pay(ctx, order, client.Final); !errors.Is(err, client.ErrMigrate) {
+			t.Errorf("a key that pays by nonce gave %v", err)
+		}
+		must.Pass(t, w.Migrate(ctx, func(context.Context, uint64, bool) ([]tx.Import, error) { return nil, nil }))
 		pays(t, w)
 		statement := must.Get(c.Statement(ctx, p.From, 0, math.MaxInt64))
 		if len(statement.Lines) < 2 || statement.Lines[1].Payment.Kind() != chain.KindStop || statement.Lines[1].Balance != statement.Opening-1-2*net.Genesis.Fee {
@@ -152,7 +158,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		if outcome, err := c.Receipt(ctx, p.ID(c.ChainID())); err != nil || outcome.Receipt.Status != chain.StatusPending || outcome.Block != nil {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
-		if outcome, err := w.Settle(ctx, p, client.Final); err != nil || outcome.Receipt.Reason != chain.ReasonExpired {
+		if outcome, err := c.Settle(ctx, p, client.Final); err != nil || outcome.Receipt.Reason != chain.ReasonExpired {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
 		pays(t, w)
@@ -195,10 +201,9 @@ func TestBadInputIsRefusedBeforeAnyCall(t *testing.T) {
 	must.Pass(t, err)
 	for cause, order := range map[string]client.Order{
 		"anyone could spend": {Amount: 1},
-		"expiry":             {To: keys.Generate().Public(), Expiry: time.Minute},
 		"needs a key":        {To: keys.Generate().Public(), Placed: time.Now()},
 	} {
-		if _, err := c.Wallet(keys.Generate()).Sign(t.Context(), order); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := c.Wallet(keys.Generate()).Pay(t.Context(), order, client.Final); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}

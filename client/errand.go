@@ -1,275 +1,194 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/tx"
 )
 
-// An errand is one call's work on one order.
+// dateSlack is how far ahead nodes take a date.
+const dateSlack = 30 * time.Second
+
+// An errand takes one order to its end, by the wallet's one loop: look at a proof, sign what is missing, and send that.
+// Nothing rests on what it keeps, so any number of them may run for an order, and any may be cut short.
 type errand struct {
-	*teller
-	nodes.Pace
-	aim    aim
+	client *Client
+	order  *subject
 	want   Firmness
-	ifHeld Choice
-	// present, if set, is needed before the order is left as lapsed.
-	present func() keeper.Present
-	// sending, if set, is told of each payment before it leaves.
-	sending func(*chain.Payment)
+	// signer signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
+	signer func(context.Context, *tx.Draft) error
+	steps  []tx.Step
+	// unblock is told of a signing that waits for a gap in the key's nonces.
+	unblock func(context.Context, *tx.Draft) error
+	// mayBegin, if set, can refuse before anything is signed. progress is told of each later record that is open.
+	mayBegin func(context.Context, *sight) error
+	progress func(Outcome)
 
-	// entry is the book's as last read, or else one that the book lacks until something is signed for it.
-	entry *book.Entry
-	// since is a second until which the order is clear, or 0 if that needs a proof.
-	since uint64
-	// told is the last payment that this call has sent, and proof the last that it has got of one entering.
-	told  *chain.Payment
-	proof *Outcome
-	// made says that this call has signed a payment.
-	made bool
-	// seenUnpaid says that this call's last sight left no doubt. The book can't say that an order is unpaid, since another device may pay it.
-	seenUnpaid bool
-	// unchecked says that no node has answered the check for the order's aliases.
-	unchecked bool
-	// paidAs is the outcome's.
-	paidAs string
+	now present
+	// mu guards from and open, since a node that is silent has its attempt overtaken by another's.
+	mu sync.Mutex
+	// from is a second before which a dated order has no record.
+	from uint64
+	open Outcome
+	// signing is held while the key is asked, which may take long. It guards signed, and why the errand can't sign.
+	signing chan struct{}
+	signed  *tx.Draft
+	refusal error
 }
 
-// errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
-var errEnded = errors.New("it says that the payment can enter no more, and proves nothing")
-
-// start is run for a caller that has not glanced. It asks nobody if the order is closed.
-func (e *errand) start(ctx context.Context) error {
-	if e.entry.State.Closed() {
-		return nil
-	} else if err := cmp.Or(e.glance(ctx), e.awaitDate(ctx, e.entry.Placed)); err != nil {
-		return err
-	}
-	return e.run(ctx)
+// A finding is an outcome, and the proof that it came from.
+type finding struct {
+	Outcome
+	seen *sight
 }
 
-// run sees the order through. The caller has glanced, unless it only reads.
-func (e *errand) run(ctx context.Context) error {
-	e.Pace = e.client.nodes.NewPace()
-	if e.entry.Certified != nil {
-		if err := e.keeper.PassCheckpoint(ctx); err != nil {
-			return err
-		}
-	}
-	if err := e.refuseRecentAlias(ctx); err != nil {
-		return err
-	}
-	switch entry := e.entry; {
-	case e.aim == toRead || entry.Former != nil || e.expired(entry.ClearUntil()):
-	case entry.Since != 0 && entry.State.Live():
-		e.since = entry.Since
-	case entry.Since == 0 && e.glanced.Load().TakesOrders() && (e.aim != toSign || !e.glanced.Load().UsedNonces()):
-		e.since = entry.Placed
-	}
-	return e.client.nodes.Persist(ctx, func(node string) error { return e.step(ctx, node) })
-}
-
-// step does all that it can at one node. It posts a second time if the first payment turns out to be too old.
-func (e *errand) step(ctx context.Context, node string) (err error) {
-	if err := e.reread(ctx); err != nil || e.done() {
-		return err
-	}
-	if e.unchecked && e.needsCheck() {
-		// Only a node that is up can be done without, or an outage that ended just after the check would let the payment past it.
-		if err := e.client.nodes.Call(ctx, node+"/v1/status", 0, nil, new(struct{})); err != nil {
-			return nodes.Plain(err)
-		} else if refusal, _ := e.refuseAliasAt(ctx, node); refusal != nil {
-			return nodes.Halt(refusal)
-		}
-	}
-	if e.since != 0 && e.entry.State != Unverified {
-		if err := e.post(ctx, node); !errors.Is(err, errEnded) {
-			return err
-		}
-	}
-	if err := e.look(ctx, node); err != nil || e.done() || e.aim == toRead {
-		return err
-	}
-	if err := e.post(ctx, node); !errors.Is(err, errEnded) {
-		return err
-	}
-	if err := e.look(ctx, node); err != nil || e.done() {
-		return err
-	}
-	return errEnded
-}
-
-// update saves a ruling on the entry as the book has it now, since other calls may have moved it.
-func (e *errand) update(ctx context.Context, rule func(*book.Book) ruling) (ruling, error) {
-	return keeper.Consult(ctx, e.keeper, func(b *book.Book) (ruling, error) { return e.apply(b, rule) })
-}
-
-// apply keeps an order that is new out of the book until a payment is signed, so that a cancel with a wrong date teaches it nothing.
-func (e *errand) apply(b *book.Book, rule func(*book.Book) ruling) (r ruling, err error) {
-	asked := e.entry
-	e.entry = b.Latest(asked)
-	if e.entry.DiffersFrom(asked) == nil {
-		if e.aim == toCancel {
-			e.entry = e.entry.ToBeCancelled()
-		}
-		r = rule(b)
-		e.entry = r.entry
-		if b.Order(asked.Key) != nil || (e.entry.HasTerms() && (e.entry.State.Live() || e.entry.State == Paid)) {
-			e.entry = b.Put(e.entry)
-		}
-	}
-	if e.aim >= toCancel {
-		return r, nodes.Halt(e.entry.DiffersFrom(asked))
-	}
-	return r, nil
-}
-
-func (e *errand) reread(ctx context.Context) error {
-	_, err := e.update(ctx, e.asItIs)
-	return err
-}
-
-// post sends the order's payment or void, and waits a while.
-func (e *errand) post(ctx context.Context, node string) error {
-	if err := e.Resting.Check(node); err != nil {
-		return err
-	}
-	signed, err := e.update(ctx, e.toPost)
-	p := signed.post
-	e.made = e.made || signed.isNew
-	if err == nil && p == nil && !e.done() {
-		return errEnded
-	} else if err != nil || p == nil || e.aim == toSign {
-		return err
-	}
-	if p.Kind() == chain.KindOrder && !book.Same(p, e.told) {
-		if e.told = p; e.sending != nil {
-			e.sending(p)
-		}
-	}
-	want, began := e.want, time.Now()
-	if e.entry.State == Cancelling || (e.proof != nil && !book.Same(e.proof.Payment, e.entry.Payment)) {
-		want = Final // a reset could still let this call's payment in
-	}
-	r, err := e.client.postOrder(ctx, node, p, want, e.Hold)
-	e.Waited(began)
-	e.Resting.Note(node, nodes.Overload(err))
-	switch {
-	case nodes.HasCode(err, api.CodeNeedsConversion) || nodes.Lacks(err):
-		return errEnded
-	case err != nil:
-		return err
-	case r.waitsFor(chain.ReasonNeedsConversion):
-		return errEnded
-	case r.waitsFor(chain.ReasonRevokedGap):
-		return cmp.Or(e.client.closeGap(ctx, node, p, e.key), errRevokedFirst)
-	}
-	if err := e.take(ctx, r); err != nil || e.done() {
-		return err
-	} else if r.ended() {
-		return errEnded
-	}
-	return nodes.Holding{Cause: errors.New(r.String())}
-}
-
-// take learns from a report's proof.
-func (e *errand) take(ctx context.Context, r *report) error {
-	if r.entered == nil {
-		return nil
-	}
-	e.proof = r.entered
-	_, err := e.update(ctx, e.byProof)
-	return err
-}
-
-// ask gets the payment that has decided the order, if a node has it.
-func (e *errand) ask(ctx context.Context, node string) error {
-	r, err := e.client.getOrder(ctx, node, e.payer, e.entry.Order(e.payer).Key(), e.entry.ClearUntil())
+func (e *errand) run(ctx context.Context) (finding, error) {
+	e.now, e.from, e.signing = e.client.present(ctx), e.order.envelope.Date, make(chan struct{}, 1)
+	found, err := nodes.Persist(ctx, e.client.nodes, e.attempt)
 	if err != nil {
-		return err
-	}
-	return e.take(ctx, r)
-}
-
-// look closes the order by anchored facts, or else finds a second until which it is clear.
-func (e *errand) look(ctx context.Context, node string) error {
-	// An old order has most likely paid, and a node that shows how spares the wallet from reading all the others.
-	if e.entry.ClearUntil() != 0 && e.expired(e.entry.ClearUntil()) {
-		if err := e.ask(ctx, node); err != nil || e.done() {
-			return err
+		found.Outcome = Outcome{record: e.open.record, State: e.open.State}
+		if e.signed != nil && found.State != Open && !errors.Is(err, ErrKeyReused) {
+			found.State = Sent
 		}
 	}
-	s, unseen := e.sight(ctx, node)
-	if unseen == nil {
-		unseen = e.settle(ctx, node, s)
-	}
-	if !errors.As(unseen, new(nodes.Pruned)) {
-		return unseen
-	}
-	if e.entry.Certified != nil {
-		if err := e.keeper.PassFormerForks(ctx); err != nil {
-			return err
-		} else if err := e.reread(ctx); err != nil || e.done() {
-			return err
-		}
-	}
-	if err := e.ask(ctx, node); err != nil || e.done() {
-		return err
-	}
-	return unseen
+	found.Key, found.Earlier = e.order.id, e.signed == nil && err == nil && found.State != Unpaid
+	return found, explainRefusal(err, e.signed != nil)
 }
 
-func (e *errand) sight(ctx context.Context, node string) (book.Sight, error) {
-	see := func() (book.Sight, error) {
-		if e.entry.Payroll != "" {
-			return e.keeper.SeePayroll(ctx, node, e.entry.Payroll, e.entry.Placed, e.entry.ClearUntil())
+// attempt stays with a node for as long as that moves the order on.
+func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error) {
+	// The first signing that a node gets may be from another's stale proof. So it has a second, and then a last look.
+	const sendings = 2
+	var spent error
+	for entered, sent := 0, 0; ; sent++ {
+		found, err := e.look(ctx, turn)
+		if err != nil || e.signer == nil || found.State != Unpaid && found.State != Open {
+			return found, err
 		}
-		key := e.entry.Order(e.payer).Key()
-		return e.keeper.See(ctx, node, chain.OrderRange{First: key, Last: key}, e.entry.ClearUntil())
+		if steps := found.record.Steps.Len(); steps > entered {
+			entered, sent = steps, 0
+		} else if sent == sendings {
+			return finding{}, errors.Join(errors.New("its proof shows the order no further than before"), nodes.Plain(spent))
+		}
+		turn.Pause()
+		draft, err := e.sign(ctx, found.seen, spent != nil)
+		if err != nil {
+			return finding{}, err
+		}
+		proven, err := e.send(ctx, turn, draft, &found.record.Steps)
+		switch spent = err; {
+		case errors.Is(err, errRevokedGap):
+			return finding{}, errors.Join(err, nodes.Plain(e.unblock(ctx, draft)))
+		case err != nil && !isSpent(err):
+			return finding{}, err
+		case proven != nil:
+			found.Outcome, err = e.order.judgeEntry(*proven)
+			return found, err
+		}
 	}
-	if e.aim == toRead {
-		return see()
-	}
-	return e.seeConverted(ctx, node, see)
 }
 
-// settle goes by a sight of the order's key. The error is pruned if another node may know more.
-func (e *errand) settle(ctx context.Context, node string, s book.Sight) error {
-	if compares, err := e.keeper.Holds(ctx, func(b *book.Book) bool { return e.entry.Former != nil || b.Barred(e.entry, s) }); err != nil {
-		return err
-	} else if compares {
-		if err := e.keeper.Compare(ctx, node, s); err != nil {
-			return err
+// look fails with nodes.Halted if the proof ends the call.
+func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
+	e.mu.Lock()
+	from := e.from
+	e.mu.Unlock()
+	seen, err := e.client.look(ctx, turn, e.order, from, e.want, e.now)
+	if err != nil {
+		return finding{}, err
+	}
+	outcome, verdict := e.order.judge(seen)
+	goesOn := outcome.State == Unpaid || outcome.State == Open
+	if errors.As(verdict, new(forNow)) || goesOn && e.signer == nil {
+		if err := e.now.check(&seen.block); err != nil {
+			return finding{}, err
 		}
 	}
-	r, err := e.update(ctx, func(b *book.Book) ruling { return e.bySight(b, s) })
-	if err == nil && r.obstacle == nil && e.entry.State == Lapsed && e.present != nil {
-		r.obstacle = e.present().Check(s)
+	switch {
+	case errors.Is(verdict, ErrNeedsArchive):
+		return finding{}, nodes.Pruned{Cause: verdict}
+	case goesOn:
+		e.note(outcome, seen)
 	}
-	if err == nil && r.obstacle == nil {
-		refusal, unread := e.refuseUndatedAlias(ctx, node, s)
-		r.obstacle = cmp.Or(unread, nodes.Halt(refusal))
-	}
-	if e.seenUnpaid = r.obstacle == nil; e.seenUnpaid {
-		e.since = cmp.Or(r.since, e.since)
-	}
-	if err != nil || e.done() {
-		return err
-	}
-	return r.obstacle
+	return finding{outcome, seen}, nodes.Halt(verdict)
 }
 
-// outcome says what is known of the order. began is when the call did, by the nodes' clocks.
-func (e *errand) outcome(began time.Time) Outcome {
-	o := outcomeOf(e.entry, e.client.ChainID(), e.proof)
-	o.PaidAs = e.paidAs
-	o.Earlier = o.Payment != nil && (!e.made || !book.Same(o.Payment, e.told) || (o.Receipt.Time != 0 && o.Receipt.Time < chain.TimeOf(began.Add(-nodes.ClockSlack))))
-	return o
+func (e *errand) note(open Outcome, seen *sight) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.from = max(e.from, seen.Second)
+	if open.record.Steps.Len() > e.open.record.Steps.Len() {
+		if e.open = open; e.progress != nil {
+			e.progress(open)
+		}
+	}
+}
+
+// sign keeps the last signing, unless a node has found that spent and has a newer proof.
+func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, error) {
+	e.signing <- struct{}{}
+	defer func() { <-e.signing }()
+	if err := ctx.Err(); err != nil { // another attempt may have ended the call
+		return nil, err
+	}
+	if e.refusal != nil || e.signed != nil && (!renew || e.signed.Envelope().Since > seen.Second) {
+		return e.signed, nodes.Halt(e.refusal)
+	}
+	draft, err := e.client.draftOn(ctx, seen, e.order, e.steps)
+	if err != nil {
+		return nil, err
+	} else if e.signed != nil && e.signed.Hash() == draft.Hash() {
+		return e.signed, nil
+	}
+	if e.signed == nil && e.mayBegin != nil {
+		e.refusal = e.mayBegin(ctx, seen)
+	}
+	if e.refusal == nil {
+		e.refusal = e.signer(ctx, draft)
+	}
+	if e.refusal == nil {
+		e.signed = draft
+	}
+	return e.signed, nodes.Halt(e.refusal)
+}
+
+// draftOn takes since from the proof, and never from a clock or a caller's date. The loser of a race for an ID can then never enter.
+func (c *Client) draftOn(ctx context.Context, seen *sight, order *subject, steps []tx.Step) (*tx.Draft, error) {
+	since, date := seen.Second, order.envelope.Date
+	if order.envelope.Made {
+		since = max(since, date)
+	}
+	isAhead := func() bool { return int64(date) > c.nodes.Now().Add(dateSlack).Unix() }
+	if isAhead() {
+		if c.nodes.HearClocks(ctx); isAhead() {
+			return nil, nodes.Halt(fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, dateText(chain.Time(1000*date)), dateText(chain.TimeOf(c.nodes.Now()))))
+		}
+	}
+	if date > since+tx.MaxLife {
+		return nil, fmt.Errorf("its last anchored block is from %s, which is too long before the order's date; is the anchor down?", dateText(chain.Time(1000*since)))
+	}
+	draft, err := order.draft(steps, since, seen.cutover)
+	return draft, nodes.Halt(err)
+}
+
+// send returns no outcome if only the order's record can tell that.
+func (e *errand) send(ctx context.Context, turn *nodes.Turn, draft *tx.Draft, entered *tx.Steps) (*Outcome, error) {
+	if len(e.steps) > 1 {
+		return nil, e.client.postSteps(ctx, turn, draft, entered)
+	}
+	t, err := draft.Step(0)
+	if err != nil {
+		return nil, nodes.Halt(err)
+	}
+	outcome, err := e.client.postOne(ctx, turn, t, e.want)
+	if err != nil || t.IsCancel() && t.Envelope().Lasting() { // some steps may have entered before the cancel
+		return nil, err
+	}
+	return &outcome, nil
 }

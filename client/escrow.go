@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/keys"
 )
@@ -19,55 +18,18 @@ var ErrEscrowClosed = errors.New("the anchor pays no claims, since its escrow is
 // Withdraw is Pay for an order that takes money out of the chain, to its To or else to the wallet's own address. It pays
 // that address's exit, and waits until that is final. Client.Claim then has the anchor pay it out, at once or at any later time.
 func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
-	order.To = cmp.Or(order.To, w.payer)
-	if err := keys.CheckPayee(order.To); err != nil {
+	to := cmp.Or(order.To, w.Address())
+	if err := keys.CheckPayee(to); err != nil {
 		return Outcome{}, err
 	}
-	order.To = chain.ExitOf(order.To)
-	if err := order.check(); err != nil {
-		return Outcome{}, err
-	} else if err := w.checkEscrow(ctx, order); err != nil {
-		return Outcome{}, err
-	}
-	return w.Pay(ctx, order, Final)
-}
-
-// whyNotWithdraw returns a reason to refuse a new withdrawal, or nil. One that overdraws would use its ID up.
-func (w *Wallet) whyNotWithdraw(ctx context.Context, order Order) (reason, err error) {
-	if books, err := w.client.Escrow(ctx); err != nil || !books.On || books.MaxOutflow == 0 {
-		return ErrEscrowClosed, err
-	}
-	fees, err := w.client.tariffFor(ctx, []Order{order})
-	if err != nil || !fees.unopened[order.To] {
-		return nil, err
-	}
-	account, err := w.client.Account(ctx, w.payer)
-	if !account.Committed.TakesOrders() {
-		fees.withOpening += fees.fee
-	}
-	if order.Key != book.Plain(order.Key) {
-		fees.withOpening += fees.fee
-	}
-	if balance := account.Committed.Balance; order.Amount > balance || balance-order.Amount < fees.withOpening {
-		reason = fmt.Errorf("the first withdrawal to an address costs %d with the opening fee, so the balance covers at most %d", fees.withOpening, balance-min(balance, fees.withOpening))
-	}
-	return reason, err
-}
-
-// checkEscrow lets a withdrawal through if it can be paid and claimed, or is a repeat.
-func (w *Wallet) checkEscrow(ctx context.Context, order Order) error {
-	if state, err := w.StateOf(ctx, order.Key); err != nil || (state != "" && state != Lapsed) {
-		return err
-	}
-	reason, err := w.whyNotWithdraw(ctx, order)
-	if err != nil || reason == nil {
-		return err
-	} else if order.Key != "" {
-		if found, err := w.findEnded(ctx, order.entry(), spellings(order.Key)); !nodes.HasCode(err, api.CodeUnknownSender) && (err != nil || found != nil) {
-			return err
+	order.To = chain.ExitOf(to)
+	return w.pay(ctx, order, Final, func(ctx context.Context, _ *sight) error {
+		books, err := w.client.Escrow(ctx)
+		if err == nil && (!books.On || books.MaxOutflow == 0) {
+			return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)
 		}
-	}
-	return fmt.Errorf("this call has sent nothing: %w", reason)
+		return err
+	})
 }
 
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.
@@ -139,17 +101,23 @@ func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want 
 	}); err != nil {
 		return Outcome{}, err
 	}
-	w := wait{client: c, Pace: c.nodes.NewPace(), id: d.PaymentID(c.ChainID()), want: want}
-	err := c.nodes.Persist(ctx, func(node string) error {
-		if err := w.visit(ctx, node); !nodes.HasCode(err, api.CodeGone) {
-			return nodes.Plain(err)
+	id := d.PaymentID(c.ChainID())
+	outcome, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (Outcome, error) {
+		if err := c.hearFirm(ctx, turn.Node, id, want, turn.Hold); nodes.HasCode(err, api.CodeGone) {
+			return Outcome{}, nodes.Pruned{Cause: ErrNeedsArchive}
+		} else if err != nil {
+			return Outcome{}, nodes.Plain(err)
 		}
-		return nodes.Pruned{Cause: ErrNeedsArchive}
+		outcome, err := c.proveFirm(ctx, turn.Node, id, want)
+		if nodes.HasCode(err, api.CodeGone) {
+			return Outcome{}, nodes.Pruned{Cause: ErrNeedsArchive}
+		}
+		return outcome, nodes.Plain(err)
 	})
 	if errors.Is(err, ErrNeedsArchive) {
-		return Outcome{Receipt: chain.Receipt{ID: w.id}}, nil
+		return Outcome{Receipt: chain.Receipt{ID: id}}, nil
 	}
-	return w.outcome, err
+	return outcome, err
 }
 
 // Escrow returns the anchor's books, on its unsigned word.

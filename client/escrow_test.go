@@ -3,8 +3,8 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -59,8 +59,8 @@ func TestAFirstWithdrawalThatLacksTheOpeningFeeKeepsItsID(t *testing.T) {
 	devnettest.Eventually(t, "the change to be anchored", func() bool {
 		return must.Get(c.Rules(net.Context)).InForce.OpeningFee == 50 && must.Get(c.Escrow(net.Context)).On
 	})
-	w, order := c.Wallet(devnettest.Wallet(1)), client.Order{Key: "all", Amount: net.Manifest.Balance - 50}
-	if outcome, err := w.Withdraw(net.Context, order); err == nil || !strings.Contains(err.Error(), "opening fee") {
+	w, order := c.Wallet(devnettest.Wallet(1)), client.Order{Key: "all", Amount: net.Manifest.Balance - 100} // the exit and the lasting record cost 50 each
+	if outcome, err := w.Withdraw(net.Context, order); !errors.Is(err, client.ErrFunds) {
 		t.Errorf("it is %q: %v", outcome.State, err)
 	}
 	order.Amount--

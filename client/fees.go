@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/tx"
 )
 
 // Rules are the ledger's, and so say what a payment costs.
@@ -68,16 +71,34 @@ func (c *Client) CollectsFees(ctx context.Context, address chain.Key) (now, ever
 	return book.Rules().PaysFeesTo(address), book.PaysFeesTo(address, 0), nil
 }
 
-// FeeOf returns all the fees that a payment was charged. They are proven. The outcome must be a final one from Receipt, Wait or History.
+// FeeOf returns all the fees that a payment was charged. They are proven. The outcome must be a final one from Pay, Receipt, Wait or History.
+// A transfer costs nothing by itself, so ask for its transaction.
 func (c *Client) FeeOf(ctx context.Context, outcome Outcome) (uint64, error) {
 	if outcome.Receipt.Status != chain.StatusFinal || outcome.Block == nil || outcome.result == chain.Failed {
 		return 0, errors.New("only a final outcome that has just been proven has a proven fee")
+	} else if outcome.Transaction != nil {
+		return c.postedFee(ctx, outcome.Transaction, outcome.place)
 	}
 	book, err := c.provenBook(ctx, outcome.Block.Height)
 	if err != nil {
 		return 0, err
 	}
 	return outcome.feeBy(book), nil
+}
+
+// postedFee proves the first posting that follows a transaction's lead, of whoever pays its fee.
+func (c *Client) postedFee(ctx context.Context, t *tx.Signed, lead api.Cursor) (uint64, error) {
+	sponsor, _ := t.Sponsor()
+	q := Query{Account: cmp.Or(sponsor, t.Payer()), Cursor: lead.String(), FinalOnly: true, Limit: 1, postings: true}
+	return nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (uint64, error) {
+		page, err := c.historyAt(ctx, turn.Node, q, nodes.Floor{}, c.rows)
+		if err == nil && len(page.Outcomes) > 0 {
+			if posting, _ := tx.ReadPosting(page.Outcomes[0].Payment); posting.Transaction == t.ID() {
+				return posting.Fee, nil
+			}
+		}
+		return 0, cmp.Or(err, errors.New("it does not list the transaction's posting"))
+	})
 }
 
 // feeBy needs a book that is no older than the outcome's block.

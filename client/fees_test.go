@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 func TestWalletsFollowAChangeOfFees(t *testing.T) {
@@ -35,11 +36,11 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	opening := pay(keys.Generate().Public())
 
 	newcomer := keys.Generate().Public()
-	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Orders: []client.Order{
+	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Rows: []tx.Transfer{
 		{To: bob, Amount: 1}, {To: newcomer, Amount: 2}, {To: newcomer, Amount: 3},
 	}}))
-	if preview.Fees.Uint64() != 120 {
-		t.Errorf("a seal and three rows, of which one opens an account, would pay %d in fees", preview.Fees)
+	if preview.Fees != 215 {
+		t.Errorf("a lasting record and three rows, of which one opens an account, would pay %d in fees", preview.Fees)
 	}
 	answering := func(answer string) string {
 		return through(t, net.URLs[0], func(path string, body []byte) []byte {
@@ -78,7 +79,8 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	if fee, err := c.FeeOf(ctx, proven); fee != 105 {
 		t.Errorf("the payment that opened an account paid %d: %v", fee, err)
 	}
-	disbelieves(t, "does not lead to the ledger root", func(ctx context.Context) (any, error) { return net.Client(forgetful).FeeOf(ctx, proven) })
+	plain := must.Get(c.Settle(ctx, net.Plain(devnettest.Wallet(2), client.Order{To: bob, Amount: 1}), client.Final))
+	disbelieves(t, "does not lead to the ledger root", func(ctx context.Context) (any, error) { return net.Client(forgetful).FeeOf(ctx, plain) })
 
 	if _, err := c.Statement(ctx, collector, 0, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "has no statement") {
 		t.Errorf("the statement of an earlier fee account gives %v", err)

@@ -49,7 +49,7 @@ func (c *Client) timeFrom(ctx context.Context, node string, height chain.Height)
 }
 
 func (c *Client) historyAt(ctx context.Context, node string, q Query, known nodes.Floor, proved *provedRows) (Page, error) {
-	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}, "version": {strconv.Itoa(api.HistoryVersion)}}
+	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}}
 	if q.NewestFirst {
 		values.Set("order", "newest")
 	}
@@ -68,8 +68,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known node
 	var covers api.Coverage
 	var err error
 	c.nodes.Deepest(node, func() (api.Coverage, bool) {
-		said = api.AccountHistory{}
-		covers, err = c.nodes.Ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
+		said, covers, err = c.pageOf(ctx, node+"/v1/accounts/"+q.Account.String(), q, values.Encode())
 		_, oldest := q.reaches(said.More)
 		return covers, err == nil && oldest
 	})
@@ -93,6 +92,27 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known node
 		return Page{}, nodes.Plain(err)
 	}
 	return page, q.checkOrder(page)
+}
+
+// pageOf gives postings as the entries that they are. A node of an earlier release has none, and refuses their version.
+func (c *Client) pageOf(ctx context.Context, account string, q Query, query string) (page api.AccountHistory, covers api.Coverage, err error) {
+	if !q.postings {
+		for _, version := range []int{api.PostingsVersion, api.HistoryVersion} {
+			if covers, err = c.nodes.Ask(ctx, fmt.Sprintf("%s/payments?%s&version=%d", account, query, version), 0, nil, &page); !nodes.HasCode(err, api.CodeBadRequest) {
+				break
+			}
+		}
+		return page, covers, err
+	}
+	var said api.Postings
+	if covers, err = c.nodes.Ask(ctx, account+"/postings?"+query, 0, nil, &said); nodes.HasCode(err, api.CodeNotFound) {
+		return api.AccountHistory{Next: api.EndOf(c.nodes.Genesis.Header().Tip).String()}, covers, nil
+	}
+	page = api.AccountHistory{Next: said.Next, More: said.More, FromHeight: said.FromHeight}
+	for _, row := range said.Postings {
+		page.Payments = append(page.Payments, api.AccountPayment{Payment: row.Entry, Receipt: row.Receipt})
+	}
+	return page, covers, err
 }
 
 // silence is how long a stream may say nothing before it counts as broken: three of a node's heartbeats.

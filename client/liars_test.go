@@ -50,7 +50,7 @@ func mock(t *testing.T, answers map[string]any) string {
 }
 
 // claiming is a node that says the same status of every payment, and offers one proof for it.
-func claiming(t *testing.T, status chain.Status, p *receiptproof.Proof) string {
+func claiming(t *testing.T, status chain.Status, p any) string {
 	return mock(t, map[string]any{"": chain.Receipt{Status: status}, "/proof": p})
 }
 
@@ -103,7 +103,7 @@ func TestLyingNodes(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	ctx, payee := net.Context, keys.Generate().Public()
 	pay := func(amount uint64, want client.Firmness) (chain.Hash, *receiptproof.Proof) {
-		outcome, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: payee, Amount: amount}, want)
+		outcome, err := net.Client(net.URLs[0]).Settle(ctx, net.Plain(devnettest.Wallet(0), client.Order{To: payee, Amount: amount}), want)
 		must.Pass(t, err)
 		return outcome.Receipt.ID, fetchProof(t, net.URLs[0], outcome.Receipt.ID)
 	}

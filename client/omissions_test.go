@@ -114,7 +114,7 @@ func TestWhatNodesLeaveOutOfTheirLists(t *testing.T) {
 		claimed = must.Get(c.Statement(ctx, chain.ExitOf(owner), 0, math.MaxInt64))
 		return len(claimed.Lines) == 2
 	})
-	overdraft := must.Get(c.Wallet(devnettest.Wallet(1)).Pay(ctx, client.Order{To: owner, Amount: 1 << 60}, client.Final))
+	overdraft := must.Get(c.Settle(ctx, net.Plain(devnettest.Wallet(1), client.Order{To: owner, Amount: 1 << 60}), client.Final))
 	pruned := net.Client(prunedThrough(t, net.URLs[0], overdraft.Block.Height))
 
 	t.Run("an exit or a source is not taken for new", func(t *testing.T) {

@@ -3,137 +3,134 @@ package client
 import (
 	"errors"
 	"fmt"
-	"regexp"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
-// The reasons why a wallet won't pay an order.
-var (
-	ErrKeyReused = book.ErrKeyReused
-	ErrCancelled = errors.New("the order was cancelled")
-	ErrNoOrder   = errors.New("the book has no such order")
-	ErrFuture    = errors.New("the order is dated in the future")
-	// ErrPaidOtherwise means that an order is cancelled, but that its key has paid with another date or other padding.
-	ErrPaidOtherwise = errors.New("the cancel has ended only an order that never paid")
-	// ErrNeedsArchive means that the answer lies in blocks which the nodes have pruned, from before the orders that the ledger remembers.
-	ErrNeedsArchive = keeper.ErrNeedsArchive
-	// ErrHeld means that the key paid by nonce before it converted, and that one of those payments,
-	// which no order in the book owns, may be the same debt. Order.IfHeld settles it.
-	ErrHeld = errors.New("the order is held, since it may have been paid before the key converted to orders")
-)
-
-const maxKeyBytes = 200
-
-var rowKeys = regexp.MustCompile(`^row-[0-9a-f]{24}$`)
-
-// isBookKey reports whether a key means something only to the book that has it.
-func isBookKey(key string) bool { return rowKeys.MatchString(key) || book.IsReleasedKey(key) }
-
-// An Order asks for one payment. The ledger knows it by its payer, Key and Placed, and pays it at most once.
+// An Order is a debt that the ledger pays at most once. The ledger knows it by its payer, Key and Placed.
 type Order struct {
-	// Key names the order, such as "invoice 7". Without one, every call is a new order.
-	// White space at its ends, and the form of its accents, make no difference.
+	// Key is the order's ID: one from NewID, or the caller's own, such as "invoice 7". Without one, every call is a new order.
 	Key string
-	// Placed is the order's own date, to the second. It must be the same in every call, since another date makes another order.
-	// Without it, the wallet first proves that none of the key's past orders had this Key.
+	// Placed is the date of an order with the caller's own ID, to the second. It must be the same in every call.
+	// Without it the ledger keeps the order's record for ever, which may cost an opening fee.
 	Placed    time.Time
 	To        chain.Key
 	Amount    uint64
 	Reference uint64
-	// Expiry can't be shortened, since the ledger gives every payment chain.OrderLife. Cancel an order to end it sooner.
-	Expiry time.Duration
-	// IfHeld set to PayAnyway overrules ErrHeld.
-	IfHeld Choice
+	// Transfers take the place of To, Amount and Reference. There may be 1,000, which pay together or not at all.
+	Transfers []tx.Transfer
 }
 
-// A Choice settles a doubt about an order. With none, the order is not paid, and the error says why.
-type Choice string
-
-// The choices.
-const (
-	PayAnyway Choice = "pay"
-	Skip      Choice = "skip"
-)
-
-func (c Choice) check() error {
-	if c != "" && c != PayAnyway && c != Skip {
-		return fmt.Errorf("the choice is %q; want pay, skip or none", c)
-	}
-	return nil
+func (o *Order) hasOneTransfer() bool {
+	return o.To != chain.Key{} || o.Amount != 0 || o.Reference != 0
 }
 
-func (o *Order) check() error {
-	if o.To.IsExit() { // it has a checksum of its own
-		return o.checkGiven(nil)
-	}
-	return o.checkGiven(keys.CheckPayee(o.To))
-}
-
-func (o *Order) checkGiven(badPayee error) error {
+// steps returns the order's one step. Its transfers are sorted, so that they have the same terms in any sequence.
+func (o *Order) steps() ([]tx.Step, error) {
+	transfers := o.Transfers
 	switch {
-	case o.Expiry != 0 && (o.Expiry < chain.OrderLife || o.Expiry > chain.MaxExpiry):
-		return fmt.Errorf("the expiry is %s, but the ledger gives every payment %s; cancel an order to end it sooner", o.Expiry, chain.OrderLife)
-	case o.To.Forgeable():
-		return fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", o.To)
+	case len(transfers) == 0:
+		transfers = []tx.Transfer{{To: o.To, Amount: o.Amount, Reference: tx.ShortReference(o.Reference)}}
+	case o.hasOneTransfer():
+		return nil, errors.New("the order has Transfers, and also a To, an Amount or a Reference; give one or the other")
+	case len(transfers) > tx.MaxOperations:
+		return nil, fmt.Errorf("an order may have %d transfers, not %d; pay more as a payroll", tx.MaxOperations, len(transfers))
 	}
-	return errors.Join(o.checkName(), o.IfHeld.check(), badPayee)
-}
-
-func (o *Order) checkName() error {
-	key := book.Plain(o.Key)
-	made := book.MadeDate(key)
-	switch {
-	case min(len(o.Key), len(key)) > maxKeyBytes || !utf8.ValidString(key) || strings.ContainsFunc(key, unicode.IsControl) || (key == "" && o.Key != ""):
-		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
-	case o.Key == "" && !o.Placed.IsZero():
-		return errors.New("an order with a date needs a key, by which a repeat is known")
-	case made != 0 && !o.Placed.IsZero() && book.Seconds(o.Placed) != made:
-		return fmt.Errorf("the key %q carries another date than the order's", o.Key)
+	if _, err := checkPayees(transfers); err != nil {
+		return nil, err
 	}
-	return checkDate(o.Placed)
+	return tx.PayrollSteps(transfers), nil
 }
 
-func checkDate(placed time.Time) error {
-	if !placed.IsZero() && placed.Unix() <= 0 {
-		return fmt.Errorf("the date is %s; want one after 1970", placed.Format(time.RFC3339))
+// checkPayees returns the place of the first transfer whose money would be lost.
+func checkPayees(transfers []tx.Transfer) (int, error) {
+	for i, bad := range keys.CheckPayees(payeesOf(transfers)) {
+		if to := transfers[i].To; to.Forgeable() {
+			return i, fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", to)
+		} else if bad != nil && !to.IsExit() { // an exit has a checksum of its own
+			return i, bad
+		}
 	}
-	return nil
+	return 0, nil
 }
 
-// date returns the order's in Unix seconds, or 0.
-func (o *Order) date() uint64 { return max(book.MadeDate(book.Plain(o.Key)), book.Seconds(o.Placed)) }
-
-func (o *Order) entry() *book.Entry {
-	return &book.Entry{Key: o.Key, State: Recorded, Placed: o.date(), To: o.To, Amount: o.Amount, Reference: o.Reference}
-}
-
-func (o *Order) terms() book.Terms {
-	return book.Terms{To: o.To, Amount: o.Amount, Reference: o.Reference}
-}
-
-// errUnseen is ErrHeld for nonce payments that no node shows.
-var errUnseen = fmt.Errorf("%w: the book lacks some of the payments of that time, and the nodes have pruned them", ErrHeld)
-
-func payeesOf(orders []Order) []chain.Key {
-	payees := make([]chain.Key, len(orders))
-	for i := range orders {
-		payees[i] = orders[i].To
+func payeesOf(transfers []tx.Transfer) []chain.Key {
+	payees := make([]chain.Key, len(transfers))
+	for i := range transfers {
+		payees[i] = transfers[i].To
 	}
 	return payees
 }
 
-func mistyped(key string) error {
-	advice := "if it is your own, give the order a date"
-	if date := book.MadeDate(key); date != 0 {
-		advice = "if an earlier release made it up, also give its date, " + book.Dated(chain.Time(1000*date))
-	}
-	return fmt.Errorf("%w: %q; check every letter; %s", ErrMistyped, key, advice)
+// A subject is an order as the ledger knows it.
+type subject struct {
+	id string
+	// envelope lacks the terms, the window and the cutover.
+	envelope tx.Envelope
+	// steps and terms are empty if the caller has only named the order.
+	steps []tx.Step
+	terms tx.Terms
+	// series has the keys under which a migration imports an earlier release's payroll of this name.
+	series []chain.OrderKey
+	// isNew says that this call has made the ID, so that nothing can have paid it before.
+	isNew bool
 }
+
+// named returns an order with no terms.
+func named(chainID chain.Hash, payer tx.Authority, id string, placed time.Time) (*subject, error) {
+	id = PlainID(id)
+	made := DateOfID(id)
+	date, badDate := secondOf(placed)
+	switch err := errors.Join(checkID(id), badDate); {
+	case err != nil:
+		return nil, err
+	case date == 0 && isMistyped(id):
+		return nil, fmt.Errorf("%w: %q; check every letter; if it is your own or an earlier release's, give the order its date", ErrMistyped, id)
+	case date != 0 && !made.IsZero() && made.Unix() != placed.Unix():
+		return nil, fmt.Errorf("the ID %q carries another date than the order's", id)
+	case !made.IsZero():
+		date = uint64(made.Unix())
+	}
+	return &subject{id: id, envelope: tx.Envelope{Chain: chainID, Payer: payer, ID: tx.HashID(id), Date: date, Made: !made.IsZero()}}, nil
+}
+
+// lasting is named for an order whose record the ledger must keep for ever.
+func lasting(chainID chain.Hash, payer tx.Authority, id string) (*subject, error) {
+	if id = PlainID(id); isMade(id) || isMistyped(id) {
+		return nil, fmt.Errorf("the name %q looks like an ID that a wallet made up; choose another", id)
+	}
+	return named(chainID, payer, id, time.Time{})
+}
+
+// setSteps gives the order its terms, and refuses one that no ledger takes.
+func (s *subject) setSteps(steps []tx.Step) error {
+	draft, err := s.draft(steps, tx.Never, 0) // the terms are the same in any window
+	if err == nil {
+		s.steps, s.terms = steps, draft.Envelope().Terms()
+	}
+	return err
+}
+
+// draft gives every signing the longest life, so that workers who sign on the same proof sign the same transaction.
+func (s *subject) draft(steps []tx.Step, since, cutover uint64) (*tx.Draft, error) {
+	e := s.envelope
+	e.Since, e.Expiry = since, min(since+tx.MaxLife, tx.Never)
+	if e.Lasting() {
+		e.Cutover = cutover
+	}
+	return tx.NewDraft(e, steps...)
+}
+
+func secondOf(date time.Time) (uint64, error) {
+	if date.IsZero() {
+		return 0, nil
+	} else if date.Unix() <= 0 || date.Unix() >= tx.Never {
+		return 0, fmt.Errorf("the date is %s; want one after 1970 and before 2106", date.Format(time.RFC3339))
+	}
+	return uint64(date.Unix()), nil
+}
+
+func dateText(t chain.Time) string { return time.UnixMilli(int64(t)).UTC().Format(time.RFC3339) }

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
 )
 
 const firstPage, largestPage = 100, 1000
@@ -24,6 +25,9 @@ type Query struct {
 	Reference *uint64
 	// Limit is from 1 to 1,000. The default is 100.
 	Limit int
+
+	// postings asks for those in place of its payments.
+	postings bool
 }
 
 // A Page holds proven outcomes. No one node can leave any out, unless Config.Witnesses is 1.
@@ -62,6 +66,10 @@ func (q Query) reaches(more bool) (newest, oldest bool) {
 }
 
 func (q Query) wants(p *chain.Payment) bool {
+	if q.postings {
+		posting, isPosting := tx.ReadPosting(p)
+		return isPosting && posting.Account == q.Account
+	}
 	return (p.From == q.Account || p.To == q.Account) && (q.Reference == nil || p.Reference == *q.Reference)
 }
 

@@ -112,11 +112,10 @@ func TestACarrysHeadersAreFetchedOnce(t *testing.T) {
 	const deposits, depth = 20, 24
 	net := devnettest.Start(t, 2*time.Second)
 	ctx, c, bob := net.Context, net.Client(), keys.Generate().Public()
-	payer := c.Wallet(devnettest.Wallet(0))
 	net.Hold()
 	var last *chain.Payment
 	for range deposits {
-		last = must.Get(payer.Sign(ctx, client.Order{To: bob, Amount: 1}))
+		last = net.Plain(devnettest.Wallet(0), client.Order{To: bob, Amount: 1})
 		must.Pass(t, c.Send(ctx, last))
 	}
 	height := must.Get(c.Settle(ctx, last, client.Committed)).Block.Height

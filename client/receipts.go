@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/client/internal/trust"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/tx"
 )
 
 // ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.
@@ -76,7 +77,27 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 	if err := c.nodes.Call(ctx, proofURL(node, id), 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
-	return c.verify(ctx, node, &p, id)
+	outcome, err := c.verify(ctx, node, &p, id)
+	if err == nil && p.Payment.IsLead() {
+		outcome.Transaction, err = c.transactionAt(ctx, node, id)
+	}
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcome, nil
+}
+
+// transactionAt returns the transaction with an ID, which need not have entered.
+func (c *Client) transactionAt(ctx context.Context, node string, id chain.Hash) (*tx.Signed, error) {
+	var answer receiptproof.Transaction
+	if err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/transactions/%s/proof?headers=1", node, id), 0, nil, &answer); err != nil {
+		return nil, err
+	}
+	t, err := tx.Decode(c.ChainID(), answer.Bytes)
+	if err == nil && t.ID() != id {
+		return nil, errors.New("it gives the bytes of another transaction")
+	}
+	return t, err
 }
 
 // verify checks a node's proof, for which it may ask that node for more headers.

@@ -1,47 +1,62 @@
 package client
 
 import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/internal/base/must"
 )
 
-func (s story) hasRevoked(nonce uint64) {
-	s.with(func() {
-		s.revoked = chain.Payment{To: payee, Amount: 2, Nonce: nonce, Expires: book.Seconds(s.now().Add(time.Hour))}
-		s.revoked.Sign(s.id, s.payer)
-		s.pool = append(s.pool, s.revoked)
-	})
+var receiptRoutes = regexp.MustCompile(`^/v1/(payments|transactions)(/\w+)?$`)
+
+// saysGap has some nodes keep all back, and say that three nonces are missing, until those are voided.
+func (w *world) saysGap(from uint64, sayers []string) (voids func() int) {
+	sent := func() []chain.Payment {
+		return slices.DeleteFunc(slices.Clone(w.seen), func(p chain.Payment) bool { return p.Attached != nil || p.Kind() != chain.KindNonce || p.Nonce < from })
+	}
+	w.with(func() { w.stalled = len(sayers) > 1 })
+	w.set(func(f *faults) {
+		f.lie = func(r *http.Request, answer *httptest.ResponseRecorder) {
+			if len(sent()) < 3 && answer.Code == http.StatusOK && receiptRoutes.MatchString(r.URL.Path) {
+				answer.Body = bytes.NewBufferString(`{"status": "pending", "reason": "revoked_gap", "gap": 3}`)
+			} else if len(sent()) == 3 && w.stalled {
+				w.stalled = false
+				w.commit(sent()...)
+			}
+		}
+	}, sayers...)
+	return func() (voids int) {
+		w.with(func() { voids = len(sent()) })
+		return voids
+	}
 }
 
 func TestAWalletClosesTheGapBeforeARevokedPayment(t *testing.T) {
-	tell(t, "of 100 nonces", func(s story) {
-		s.paysByNonce(1)
-		s.hasRevoked(101)
-		s.pays(s.wallet(), invoice(3))
-		s.hasPaid(1, 2, 3)
-	})
-	tell(t, "at nonce 0", func(s story) {
-		s.hasRevoked(1)
-		s.pays(s.wallet(), s.dated(3))
-		s.hasPaid(2, 3)
-	})
-	tell(t, "at nonce 0, for a payroll", func(s story) {
-		s.hasRevoked(1)
-		s.refuses(payrollOf("wages", 3, 4), "run the payroll again") // the revoked payment might have been one of its rows
-		s.runs(s.wallet(), payrollOf("wages", 3, 4), nil)
-		s.hasPaid(2, 3, 4)
-	})
-	tell(t, "but not on one node's word", func(s story) {
-		s.paysByNonce(1)
-		w := s.wallet()
-		s.with(func() { s.gapper = "a" })
-		s.pays(w, invoice(2))
-		if slices.ContainsFunc(s.posted, func(p chain.Payment) bool { return p.IsVoid() }) {
-			s.Error("it has signed a void")
-		}
-	})
+	for want, sayers := range map[int][]string{0: {"a"}, 3: {"a", "b", "c"}} {
+		tell(t, fmt.Sprint("in a migration, on the word of ", sayers), func(w *world) {
+			w.enters(chain.NonceVoid(payer.Public(), 0, w.now().Seconds()))
+			voids := w.saysGap(1, sayers)
+			if must.Pass(w, migrate(w.within(time.Minute), w.device())); voids() != want {
+				w.Errorf("it has sent %d voids", voids())
+			}
+		})
+		tell(t, fmt.Sprint("at nonce 0, on the word of ", sayers), func(w *world) {
+			voids, order := w.saysGap(0, sayers), invoice(1)
+			if want > 0 {
+				w.fails(w.device(), order, ErrMigrate)
+				must.Pass(w, migrate(w.soon(), w.device()))
+			}
+			if w.pays(w.device(), order); voids() != want {
+				w.Errorf("it has sent %d voids", voids())
+			}
+			w.hasPaid(1)
+		})
+	}
 }

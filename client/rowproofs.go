@@ -11,8 +11,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
@@ -97,40 +95,4 @@ func (c *Client) proveTogether(ctx context.Context, node string, claims []claim)
 		*other.outcome = o
 	}
 	return nil
-}
-
-// proveListed is proveEntered for the rows of a page of anchored payments, of which those in one batch share a proof.
-func (c *Client) proveListed(ctx context.Context, node string, rows []api.AccountPayment) (proofs []book.Proof, err error) {
-	outcomes, err := c.proveRows(ctx, node, Final, func(*chain.Payment) bool { return true }, rows, new(provedRows), nodes.CallsAtOnce)
-	for i := range outcomes {
-		if o := &outcomes[i]; o.Receipt.Status.Settled() && !o.Receipt.Batch.IsZero() {
-			proofs = append(proofs, o.forBook())
-		}
-	}
-	return proofs, nodes.Plain(err)
-}
-
-// proveEntered holds a node to its word that some payments have entered. It has proofs even with an error.
-func (c *Client) proveEntered(ctx context.Context, node string, payments []*chain.Payment, want Firmness) ([]*Outcome, error) {
-	return proveEach(ctx, payments, func(ctx context.Context, p *chain.Payment) (Outcome, error) {
-		return c.proveFirm(ctx, node, p.ID(c.ChainID()), want)
-	})
-}
-
-// proveEach ends at the first error.
-func proveEach(ctx context.Context, payments []*chain.Payment, prove func(context.Context, *chain.Payment) (Outcome, error)) ([]*Outcome, error) {
-	proofs := make([]*Outcome, len(payments))
-	proving, ctx := errgroup.WithContext(ctx)
-	proving.SetLimit(nodes.CallsAtOnce)
-	for i, p := range payments {
-		proving.Go(func() error {
-			outcome, err := prove(ctx, p)
-			if err == nil && !outcome.Receipt.Batch.IsZero() {
-				proofs[i] = &outcome
-			}
-			return nodes.Plain(err)
-		})
-	}
-	err := proving.Wait()
-	return slices.DeleteFunc(proofs, func(o *Outcome) bool { return o == nil }), err
 }

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // doctoring changes a node's answers to the calls whose paths end in some way.
@@ -41,9 +42,9 @@ func TestRowsShareTheirProofs(t *testing.T) {
 	pay := func(name string) {
 		payroll := client.Payroll{Name: name, Placed: time.Now()}
 		for i := range uint64(rows / 2) {
-			payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(1).Public(), Amount: 1 + i}, client.Order{To: keys.Generate().Public(), Amount: 1})
+			payroll.Rows = append(payroll.Rows, tx.Transfer{To: devnettest.Wallet(1).Public(), Amount: 1 + i}, tx.Transfer{To: keys.Generate().Public(), Amount: 1})
 		}
-		must.Get(c.Wallet(payer).PayMany(ctx, payroll, client.Final))
+		must.Get(c.Wallet(payer).PayPayroll(ctx, payroll))
 	}
 	pay("before")
 	net.ChangeRules(chain.Settings{"fee": "5", "opening_fee": "100"})
@@ -60,14 +61,14 @@ func TestRowsShareTheirProofs(t *testing.T) {
 			t.Fatalf("the page has %+v, and the row's own proof shows %+v", row, alone)
 		}
 	}
-	if len(page.Outcomes) != 2*(rows+1) || proofs.Load() > int64(len(batches))+rows/2 { // a slow node is asked again
+	if len(page.Outcomes) != 2*rows || proofs.Load() > int64(len(batches))+rows/2 { // a slow node is asked again
 		t.Errorf("%d rows in %d batches took %d proofs", len(page.Outcomes), len(batches), proofs.Load())
 	}
 	fees, s := map[uint64]int{}, must.Get(net.Client().Statement(ctx, payer.Public(), 0, math.MaxInt64))
 	for _, line := range s.Lines {
 		fees[line.Fee]++
 	}
-	if s.Opening != net.Manifest.Balance || !reflect.DeepEqual(fees, map[uint64]int{1: rows + 1, 5: rows/2 + 1, 105: rows / 2}) { // with the seals
+	if s.Opening != net.Manifest.Balance || !reflect.DeepEqual(fees, map[uint64]int{0: 2*rows - 2, rows: 1, 5*rows + 100*(rows/2+1): 1}) { // each step's are on its first line
 		t.Errorf("the statement opens at %d, with the fees %v", s.Opening, fees)
 	}
 
@@ -90,7 +91,7 @@ func TestRowsShareTheirProofs(t *testing.T) {
 		"reordered rows":   {listing(func(rows []api.AccountPayment) { slices.Reverse(rows[second-1 : second+1]) }), "out of its place"},
 		"a repeated row":   {listing(func(rows []api.AccountPayment) { rows[second] = rows[second-1] }), "twice"},
 		"a row unproven":   {proving(func(p *receiptproof.Proof) { p.Rows.Results = p.Rows.Results[1:] }), "does not cover"},
-		"no opening fees":  {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "2", "1") }), "receipts root"},
+		"false results":    {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "1", "2") }), "receipts root"},
 		"a forged entry":   {proving(func(p *receiptproof.Proof) { p.Anchored.Time++ }), "not signed"},
 		"a retired anchor": {thief, "its proof does not hold"},
 	} {

@@ -120,7 +120,7 @@ func (s *search) byTotals(ctx context.Context, page Page) (Page, error) {
 	if err == nil && !isProven { // that an account is missing takes witnesses
 		statement, err = s.Statement(ctx, account, 0, math.MaxInt64)
 	}
-	if err != nil || statement.Opening != 0 || account.IsExit() || account.IsSource() {
+	if err != nil || statement.Opening != 0 || statement.transacts || account.IsExit() || account.IsSource() {
 		<-ctx.Done()
 		return page, context.Cause(ctx)
 	}

@@ -8,22 +8,28 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/tx"
 )
 
 // A Statement is an account's final payments in a span of time. Opening, plus
-// what its lines received, less what they sent and their fees, is Closing.
+// what its lines received and freed, less what they sent and held and their fees, is Closing.
 type Statement struct {
 	Opening, Closing uint64
 	// Lines are oldest first.
 	Lines []Line
+
+	// transacts says that the account has sent transactions. Its count then does not show that no row is missing.
+	transacts bool
 }
 
 // A Line is a payment and what it did to the account. One that was dropped moved nothing.
+// A transaction's fee and holds go with its first transfer. If it has none, its posting is the line's Payment.
 type Line struct {
 	Outcome
 	Received, Sent, Fee uint64
+	// Held has left the balance for a payroll or a grant, and Freed has come back from one, perhaps to be sent at once.
+	Held, Freed uint64
 	// Balance is the account's after the payment.
 	Balance uint64
 }
@@ -50,14 +56,14 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 		}
 		if final.time < needed && from <= now {
 			return fmt.Errorf("the ledger is anchored only up to %s, so payments before %s may be in blocks that are not anchored yet; ask again once they are",
-				book.Dated(final.time), book.Dated(needed))
+				dateText(final.time), dateText(needed))
 		}
 		return nil
 	})
 	if err != nil {
 		return Statement{}, err
 	} else if final.time < from {
-		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", book.Dated(from))
+		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dateText(from))
 	}
 	book, err := c.provenBook(ctx, final.block.Height)
 	if err != nil {
@@ -80,17 +86,20 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	}
 	// A claim empties an exit without raising its nonce, and a deposit's source has no account. So either looks new after any payment.
 	emptiesUnseen := address.IsSource() || (address.IsExit() && final.exists)
+	transacts := func(rows []Outcome) bool {
+		return final.NoPlain() || slices.ContainsFunc(rows, func(o Outcome) bool { return o.Payment.Kind() == chain.KindSpare })
+	}
 	rows, err := g.gather(ctx, func(rows []Outcome) bool {
 		r := rewind{address, book, counted, laterFees}
 		_, err := r.statement(rows, until)
-		return err == nil && r.Account == chain.Account{} && !emptiesUnseen
+		return err == nil && r.Account == chain.Account{} && !emptiesUnseen && !transacts(rows)
 	})
 	if err != nil {
 		return Statement{}, err
 	}
 	r := rewind{address, book, counted, laterFees}
 	s, err := r.statement(rows, until)
-	if err == nil && from == 0 && r.Nonce != 0 {
+	if s.transacts = transacts(rows); err == nil && from == 0 && r.Nonce != 0 {
 		return Statement{}, errUnbalanced
 	}
 	return s, err
@@ -156,15 +165,33 @@ func (r *rewind) statement(newestFirst []Outcome, until chain.Time) (Statement, 
 		if err != nil {
 			return Statement{}, err
 		}
-		s.Lines = append(s.Lines, line)
+		if last := len(s.Lines) - 1; last >= 0 && r.isPostingOf(outcome.Payment, s.Lines[last].Payment) {
+			s.Lines[last].Fee, s.Lines[last].Held, s.Lines[last].Freed = line.Fee, line.Held, line.Freed
+		} else {
+			s.Lines = append(s.Lines, line)
+		}
 	}
 	slices.Reverse(s.Lines)
 	s.Opening = r.Balance
 	return s, nil
 }
 
+func (r *rewind) isPostingOf(entry, transfer *chain.Payment) bool {
+	posting, isPosting := tx.ReadPosting(entry)
+	paid, isTransfer := tx.ReadTransfer(transfer)
+	return isPosting && isTransfer && paid.Payer == r.address && paid.Transaction == posting.Transaction
+}
+
 func (r *rewind) undo(outcome Outcome) (Line, error) {
 	p, line := outcome.Payment, Line{Outcome: outcome, Balance: r.Balance}
+	if posting, isPosting := tx.ReadPosting(p); isPosting {
+		if r.Nonce < uint64(posting.Counted) || r.Balance+posting.Fee < posting.Freed {
+			return Line{}, errUnbalanced
+		}
+		line.Fee, line.Held, line.Freed = posting.Fee, posting.Held, posting.Freed
+		r.Nonce, r.Balance = r.Nonce-uint64(posting.Counted), r.Balance+posting.Fee+posting.Held-posting.Freed
+		return line, nil
+	}
 	paid := outcome.Receipt.Status.Paid()
 	if p.From == r.address && !p.Kind().Moves() {
 		if r.Nonce == 0 || (p.Kind() == chain.KindNonce && p.Nonce != r.Nonce-1) {

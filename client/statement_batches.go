@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/client/internal/trust"
+	"harbor.example/kestrel/tx"
 )
 
 // checkBatches holds the rows against every batch from the anchored tip back to their time. Nothing
@@ -33,7 +34,9 @@ func (g *gathering) feesSince(ctx context.Context, since chain.Time, book *chain
 				return err
 			}
 			for i := range batch.Len() {
-				sum.Add(rules.Charge(batch.Result(i)))
+				entry := batch.Payment(i)
+				posting, _ := tx.ReadPosting(&entry)
+				sum.Add(rules.ChargeOf(&entry, batch.Result(i)) + posting.Fee)
 			}
 			return nil
 		})
@@ -71,7 +74,9 @@ func (g *gathering) eachBatch(ctx context.Context, since chain.Time, visit func(
 func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) error {
 	var rows []api.AccountPayment
 	err := g.fromAny(ctx, func(node string) (err error) {
-		rows, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.lists)
+		rows, err = g.paymentsIn(ctx, node, header, func(p *chain.Payment, paid bool) bool {
+			return Query{Account: g.address}.lists(p, paid) || Query{Account: g.address, postings: true}.wants(p)
+		})
 		return err
 	})
 	for i := range rows {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -19,7 +19,7 @@ var (
 	errStillReading = errors.New("its list is still being read")
 )
 
-// A gathering joins several nodes' lists of an account's final payments, back to a time.
+// A gathering joins several nodes' lists of an account's final payments and postings, back to a time.
 // Each row is proven, so no node can add one, and one that any node lists can't be hidden by another.
 type gathering struct {
 	*Client
@@ -35,7 +35,8 @@ type gathering struct {
 // A list is how far one node has been read.
 type list struct {
 	cursor string
-	ended  bool
+	// Its postings are read after its payments.
+	atPostings, ended bool
 	// limit is that of the next page. It grows while pages arrive, so a short span or a slow link costs little.
 	limit int
 	// short says why the node does not reach back far enough, if it does not.
@@ -149,7 +150,7 @@ func (g *gathering) read(ctx context.Context, node string) error {
 		if time.Now().After(end) {
 			return errStillReading
 		}
-		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage)}
+		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage), postings: l.atPostings}
 		l.limit = 0
 		page, err := g.historyAt(ctx, node, q, nodes.Floor{Final: g.block.Height}, g.proved)
 		if nodes.HasCode(err, api.CodeGone) {
@@ -167,11 +168,15 @@ func (g *gathering) read(ctx context.Context, node string) error {
 			}
 		}
 		if l.cursor = page.Next; !l.ended && !page.More {
-			l.short, err = g.shortfall(ctx, node, page.FromHeight)
-			if l.ended = err == nil; err != nil {
+			short, err := g.shortfall(ctx, node, page.FromHeight)
+			if err != nil {
 				l.cursor = q.Cursor
 				return err
 			}
+			l.ended, l.short = true, cmp.Or(short, l.short)
+		}
+		if l.ended && !l.atPostings {
+			*l = list{atPostings: true, short: l.short}
 		}
 	}
 	return nil
@@ -188,7 +193,7 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	}
 	if dated >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, book.Dated(dated))
+			first, dateText(dated))
 	}
 	return short, err
 }

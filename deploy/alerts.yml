@@ -225,7 +225,7 @@ groups:
           summary: Neither of the jobs kestrel and kestrel-anchor has a target, so no other alert can fire.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
       - alert: KestrelValidatorAbsent
-        expr: max by (job, about) (kestrel_concern{code="validator_absent"}) == 1
+        expr: max by (job, about) (kestrel_concern{code=~"validator_absent|validator_suspended"}) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -245,6 +245,13 @@ groups:
         annotations:
           summary: The node's key has no seat in the coming set, and did not leave by itself.
           runbook: docs/runbook.md#a-seat-is-lost
+      - alert: KestrelSuspended
+        expr: kestrel_warning{code="suspended"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's key is suspended, and has not come back by itself.
+          runbook: docs/runbook.md#a-validator-is-suspended
       - alert: KestrelRestarting
         # A node may run for many minutes before it meets the damage that stops it.
         expr: >

@@ -212,7 +212,7 @@ func TestPayFromPython(t *testing.T) {
 	as(keys.Generate()).expect("no account", "poor", transfer(shop, "1"))
 
 	plain := devnettest.Wallet(4)
-	if _, err := net.Client().Wallet(plain).Pay(net.Context, client.Order{Key: "old", Placed: time.Now(), To: shop, Amount: 5}, client.Final); err != nil {
+	if _, err := net.Client().Settle(net.Context, net.Plain(plain, client.Order{To: shop, Amount: 5}), client.Final); err != nil {
 		t.Fatal(err)
 	}
 	as(plain).expect("has made plain payments", "new", transfer(shop, "1"))

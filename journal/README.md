@@ -26,12 +26,18 @@ These twelve decisions shaped Kestrel most.
 - [deadlines-research](deadlines-research.md): how other rollups enforce deadlines on their settlement layer.
 - [anchor-rules](anchor-rules.md): the log, epochs and validator sets.
 - [anchor-service](anchor-service.md): serving floods of registrations and readers.
+- [suspension](suspension.md): outliving dead stake, while any two quorums still share a third.
 - [absent-joiners](absent-joiners.md): when a registration enters a block.
 - [anchor-group](anchor-group.md): Raft for the anchor, and the rule for old disks.
 - [elections](elections.md): why votes split, and the pre-vote that settles rivals.
 - [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
+- [commits-for-notices](commits-for-notices.md): a saved commit in place of a notice, and how a restore takes it back.
+- [lines-to-the-anchor](lines-to-the-anchor.md): cheap acknowledgements, followers that publish, and where the lead sits.
+- [elections-that-feed-themselves](elections-that-feed-themselves.md): why short timers collapsed the anchor among 150.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
+- [fast-blocks](fast-blocks.md): a block as soon as payments wait, what was counted in blocks, and the beats of a busy chain.
+- [silence](silence.md): short waits for a validator that says nothing, in place of short rounds, and probation for one that was away.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.
 - [replacing-the-anchors-key](replacing-the-anchors-key.md): who signs a hand-over, and how old receipts stay provable.
@@ -65,7 +71,8 @@ These twelve decisions shaped Kestrel most.
 - [no-peer-extends-a-wait](no-peer-extends-a-wait.md): fetching from peers that stall.
 - [large-sets](large-sets.md): what broke at 150 and 500 validators.
 - [starting-a-large-set](starting-a-large-set.md): what swamped 500 validators as they linked.
-- [gathering-votes](gathering-votes.md): collectors, for 1,000 validators.
+- [gathering-votes](gathering-votes.md): the first collectors, for 1,000 validators.
+- [tracks](tracks.md): collectors that follow distance, for votes, batches and runs.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.
 - [passing-over](passing-over.md): silent and slow validators lose their turns and senders at once.
@@ -98,7 +105,11 @@ These twelve decisions shaped Kestrel most.
 
 - [receipts](receipts.md): an index that a reset does not touch.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
+- [thin-wallet](thin-wallet.md): the Go wallet as one loop of two calls, and why a payroll stalled at a follower.
+- [wallet-stories](wallet-stories.md): each story of the old wallets, and the test that tells it now.
+- [trying-to-pay-twice](trying-to-pay-twice.md): four wallets on one key under faults, and what a second reading found.
 - [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
+- [typescript-transactions](typescript-transactions.md): the TypeScript wallet with no book, and what became of each of its old stories.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
 - [watchlists](watchlists.md): one subscription for a million addresses.
@@ -115,6 +126,7 @@ These twelve decisions shaped Kestrel most.
 - [answers-of-one-moment](answers-of-one-moment.md): a verdict comes from the evidence that is sent with it.
 - [one-verdict-for-both-wallets](one-verdict-for-both-wallets.md): one function rules on an order, in Go and TypeScript.
 - [sealed-payrolls](sealed-payrolls.md): the ledger chooses a payroll's sheet.
+- [migration](migration.md): how a key's past moves into the ledger, and what the commands keep.
 - [old-spans](old-spans.md): how a node proves an order that its table has long forgotten.
 - [transactions-in-the-ledger](transactions-in-the-ledger.md): how a batch holds a transaction, the trie of lasting records, and the rules that changed on the way.
 

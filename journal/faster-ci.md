@@ -50,6 +50,8 @@ By `3a79a525` a run took 31 to 36 minutes, and the README's command took 21 on t
 
 A whole run then took 1,249 s on an otherwise idle machine, with more tests than before. That just misses the aim of 20 minutes. The lanes end after about 940 s, and the two heavy scenarios take 306 s. The README's command took 583 s on two cores from an empty build cache, without Node or Python, and with other work on the other cores. That misses the aim of 8 minutes.
 
+With fast blocks, three scenarios failed beside the other lanes on a machine whose host took a third of its time, and passed once it was free. So the scenarios now wait for the lanes again, and a run is longer. The test of 1,000 validators also grew: 160 took 89 s with collectors, against 26 s for 100, since every pass looks at every peer and probes bring many more passes. A pass there now takes 25 ms of simulated time, which about halves the cost among 160, and adds 0.4 s to the reset that the test limits.
+
 The wrong guess was that the test of 1,000 validators had one hot spot. Past those two, its profile is flat: a dozen looks at every peer in each step, none over a tenth.
 
 Idle priority holds only among the processes of one login, if the kernel groups them so. Beside other work the scenarios therefore still starve, and `burst` and `payout-workers` failed so once.

@@ -98,3 +98,15 @@ We did not find out why the check left the other nodes out. All were running and
 On one machine the four joiners share their cores with the nodes that serve them, and links have no limit. The target is set for 50 joiners of 2 cores each on 1 Gbit/s. The run uses the machines of question 8.
 
 **Answer.** Payments commit after 4.83 s, and are final after 17.8 s, which misses the 12. There were 100 validators and 51 standbys, with `COLD=1` and `--phases 100000:28s:warmup,3000 --drill 30 --hold-at 3s --newcomers 37`. The reset rolled back 2.6 million payments. We had expected about 10 s, since three nodes with IFMA took 9.6. We did not profile the joiners.
+
+## 10. Where does a payment's time go among 150?
+
+On one machine 150 validators share 32 cores, and loopback has neither distance nor a price for a packet. The run is the reference cluster, with a client in each site, on a calm day: at a block a second, and with no least interval. It is repeated after each large change of the way to `final`.
+
+**Answer.** See [where the time goes](where-the-time-goes.md).
+
+## 11. Which way should payments take at 25,000 and 100,000 a second, and what does a lost site cost?
+
+Among 12, offers and owners give the same wait at 25,000, and differ only in packets, which cost nothing on loopback. Timers that were short enough among 12 have collapsed among 150. The runs use the machines of question 10.
+
+**Answer.** By owners, at 25,000; 100,000 was not run again. The lost site cost 3 s. See [where the time goes](where-the-time-goes.md#with-fast-blocks).

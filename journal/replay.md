@@ -40,7 +40,7 @@ Once it was built, another model found seven ways to fail or forget a payment th
 - A holder that came back after over five minutes got no wait for its holes.
 - Orphans that had been taken for carried, since no voter's history reached them, were never replayed.
 
-An orphan that was dated 19 s ahead also stopped the chain's time, and with it the allowance, so new payments waited past their bound. And it showed that [the opening fee can be charged for an old account](../docs/known-issues.md#a-promise-that-is-not-kept), which is open.
+An orphan that was dated 19 s ahead also stopped the chain's time, and with it the allowance, so new payments waited past their bound. And it showed that [the opening fee could be charged for an old account](bugs/orphan-charges-for-an-old-account.md).
 
 ## Wrong guesses
 
@@ -66,7 +66,7 @@ The pool's stories are now cases of `TestWhatComesOfARevokedPayment`, and seeds 
 
 ## Speed
 
-All of these are single runs, with every process on five cores of a machine that was busy with other work. So they bound the time from above, and do not show whether the target of 13 s can be met. Each time runs from the holder's start, and includes about 3 s in which it loads.
+Those in this first table are single runs, with every process on five cores of a machine that was busy with other work. So they bound the time from above, and do not show whether the target of 13 s can be met. Each time runs from the holder's start, and includes about 3 s in which it loads.
 
 | Scenario | Revoked | Nodes | Seconds | Load of the 32 cores |
 |---|---|---|---|---|
@@ -77,10 +77,19 @@ All of these are single runs, with every process on five cores of a machine that
 
 In the first run the holder sent 3.1 GB for 430 MB of orphans. A node whose memory was nearly full still asked for the next five orphans, checked them, and dropped four. It now asks only for what it has room for, and the holder sent 1.2 GB.
 
+Later, `reset-fallback-small` ran on a quiet benchmark machine, three times alternately for each build. It replays 2.66 million payments, and the time runs from the holder's return.
+
+| Build | Seconds |
+|---|---|
+| `3a79a525` | 32.7, 34.1, 37.0 |
+| The code of `fa1baa9a` | 21.3, 21.6, 20.0 |
+
+That misses the target of 13 s, and the cause of the miss has not been traced.
+
 The function itself is a small part. In `BenchmarkReplay`, on the same busy cores, an instalment of 129,000 payments with 2% of overdrafts took 105 ms to make and save. The proposer and then the voters each take that time, and nothing overlaps the two.
 
 ## What is left
 
-- The speed has not been measured on a quiet machine, or at a tenth of the size.
+- The speed misses its target, and has not been measured at a tenth of the size.
 - [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
-- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) still strands its orders.
+- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) strands its orders only if a hostile proposer let them in early.

@@ -15,7 +15,7 @@ Testers, who were models, had a corrected row pay beside its first amount in six
 | Stop the old round, then seal the next | A run takes a cancel's stop for its own, and pays after the cancel has succeeded. |
 | Seal, then stop | Only a row that a wallet from before seals still has on its way. |
 
-The last was built, and [the manual](../docs/orders.md#a-payrolls-seal) has its steps. The model also fails if any step is left out: if a committed seal is trusted, if the paid rows are not looked at again, if a cancel begins from an old proof or ends at any stop, or if a row's void stays behind in its round.
+The last was built, and `docs/orders.md` of release `3a79a525` has its steps. The model also fails if any step is left out: if a committed seal is trusted, if the paid rows are not looked at again, if a cancel begins from an old proof or ends at any stop, or if a row's void stays behind in its round.
 
 Stopping round 0 of every payroll would close the last gap. It would cost each payroll another fee and wait for ever, against a risk that lasts 20 minutes from an upgrade.
 

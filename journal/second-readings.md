@@ -120,3 +120,52 @@ A model that had written none of these compared `bd7aef42` with `3a79a525`. The 
 | The tests that are gone | Compared mostly by name. Most have a successor, or tested forecasts, shelves, yields or refusals, which the journal says are gone. Two stories of two forks have neither: `TestAnotherForksMissingOrphansHoldUpNoHolder` and `TestNoNonceWaitsBehindItsSendersLaterOneFromAnotherFork`. |
 
 These were then put right. The settlement excuses only what lies behind an earlier payment that may yet enter, and a transaction that was barred before its batch. The nonce payment beyond a hole has its minute again, `fillThenRival` has 8 s more and not 12, and the liar has its 100 turns. The check lists unended jobs as unchecked, and the two stories of two forks run in the simulator. The five more minutes, and `arrearsAt` after two resets, are as the reader found them.
+
+## The standby, and the tests that were put right
+
+A model that had written neither read `b53e766c` and `68a15c51`. The verdicts are model-labelled.
+
+| Subject | Finding |
+|---|---|
+| Signing twice after a takeover | None found, by reading and in 466 seeds with signers. |
+| Acknowledgements after a takeover | [One could be lost](bugs/standby-in-doubt-answers-roll-call.md), if the signer had rebooted. That is mended. |
+| The roll call that a key has answered | The signer does not keep it. So a standby may count for an earlier group that still runs, after its active node has answered a later one. This is only reasoned. |
+| Roll calls after a takeover | One seed of 300 with `-signers -group`, 143, never ended its roll call, with or without that fix. One needed key had inherited holdings that its signer did not know, and both nodes of another stood by. `TestOpenARollCallWaitsForEverAfterATakeover` shows the first. |
+| The changes of `68a15c51` | Each is as strict as before, or stricter. The story of a nonce on two forks no longer says which fork's earlier nonce wins, since its holders race. |
+
+## Fast blocks, collectors and suspension
+
+A model that had written none of them read the changes since `fa1baa9a` to the tests of the simulator, the anchor, the replica, the node and `cmd/kestrel`, and to the scenarios. It did not read the wallets' deleted tests. These check less than they did:
+
+| Test | Finding | What was done |
+|---|---|---|
+| `TestAPayrollKeepsToAGatewaysLimitOnCalls` | It could not fail. A payroll now makes so few calls that the gateway refused none. | The gateway shuts for 2 s at the third post. The test demands a refusal, and at most 40. It met 8 to 13. A steady limit on the rate is no longer tried on a payroll. |
+| `payRows`, in those tests and that of TLS | It no longer looked at the rows. | It demands again that every row has paid. |
+| `TestAPayrollKeepsToAGatewaysLimitOnBodies` | Limits of 4 and 16 KB used to pass. A step can't shrink, so that is a loss in the product. Nothing checks a gateway that hangs up on a large step. | [The manual](../docs/networks.md#gateways) now gives the least limit. |
+| `TestHeldBackBulletinDoesNotReplaceANewerStatus` | It was deleted with the old collectors, though its guard stayed. The package's other tests pass without that guard. | It is back, and fails without the guard. |
+| Seeds with `gather_from = 1` | Half of their links became 16 times as fast, after seed 222 missed its limit. No seed now holds equidistant validators with collectors to the normal waits. | |
+| `withRunOfSmallLiars` | It turns collectors off, so its hidden lock is not tried among them. | |
+| `TestFaultScenarios` | Five scenarios keep a block a second, after they failed at the default pace on shared cores. They are as strict as before, but CI plays no cold joiner, crash in a rollback, payout worker or flood at the default pace. | |
+| `await-blocks` with `for` | It asks for as many blocks in as much time as before, which is a tenth of the default pace. | |
+| `TestABackupFromBeforeTheGroupGrewJoinsIt` | It now sends every node to the old backup. Nothing checks a backup that no quorum calls. | |
+| `TestVoteSignedBeforeACrashGoesOutAgain` | If the lost prevote was nil, that round's nil precommit will do. A prevote for a block must still go out again. | |
+| The node's tests of clocks that jump | They run only on protocol 8. | |
+| `TestCollectorsThatWithholdShardsAreReplaced` | It waits 12 s and not 6, since a bar now takes twice as many misses. | |
+
+The rest are as strict, or follow a change of the design:
+
+- `TestPrevoteQuorumShownToOneNodeRoundAfterRound` loses 87% of five copies a second, and not 70% of two. Either way a vote is lost for a second about half of the time.
+- `TestFastBlocksShareTheirEntries` allows 10.5 entries a second, and not 11.
+- A false alarm now counts as an absence, so `TestAFalseAlarmEarnsMoreTimeAndAnAbsenceIsTold` no longer denies that.
+- Both tests of notices that are out at a restore keep their old form on protocol 7, and commits have a twin.
+- A proof that is sent during a hold is lost, and `sufferReplay` holds proofs until the reset. The case that this leaves out is `TestOpenABatchThatAllItsHoldersLoseIsAnchored`.
+- `playRelayed` keeps its two cases. The checks of settlement, `healQuorum` and `loadDisks` are stricter.
+
+The same reader looked for losses in the new code. Only the first row was shown by tests, and the others were only read.
+
+| Code | Finding |
+|---|---|
+| Rescues | [Two losses](bugs/rescue-outruns-its-witnesses.md), both mended. |
+| Followers that publish, through a change of leader or of members | None found. |
+| Lines, and commits in place of notices, through a restore | None found. |
+| Collectors, and the signatures that a certificate does not check again | None found. |

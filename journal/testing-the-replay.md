@@ -17,8 +17,8 @@ Each test failed before its fix.
 | Orphans from before the voters' history were taken for carried, and never came back. | Voters that joined late | `TestOrphansThatWereTakenForCarriedComeBackWithTheirHolder` | Mended |
 | A proposer gave up on an orphan that every voter had, and so failed a payment. | One liar | `TestNoProposerTakesAnOrphanThatAVoterHasForAHole` | Mended |
 | A carried pause that was dated 19 s ahead lasted 32 s, and with a drip before it passed the stated bound. | A hostile old set | `TestAnOrphanThatIsDatedAheadProlongsNoPause` | Mended |
-| Orphans charge the opening fee for an old account that has never sent. | A hostile old set | See [the known issues](../docs/known-issues.md) | Open |
-| A holder whose link is slower than the chain never offers its orphans. `3a79a525` did the same. | A slow link | `TestOpenAHolderThatNeverCatchesUpOffersNoOrphan` | Open |
+| Orphans charge the opening fee for an old account that has never sent. | A hostile old set | `TestNoOrphanChargesForOpeningAnOldAccount` | [Mended](bugs/orphan-charges-for-an-old-account.md) |
+| A holder whose link is slower than the chain never offers its orphans. `3a79a525` did the same. | A slow link | `TestAHolderThatNeverCatchesUpOffersItsOrphans` | [Mended](bugs/slow-holder-offers-no-orphan.md) |
 
 Of the earlier [attacks on the design](attacks-on-protocol-8.md), one fix held as it was: no transaction enters in a pause. A carried pause did end, but too late if it was dated ahead.
 
@@ -54,3 +54,10 @@ The check at the end of a seed became looser here in two ways, since it demanded
 
 - It demanded any revoked transaction that could enter by then. But the replay leaves one out if its payer has since spent the money or changed its controller, and a payer can undo either later. That failed 8 seeds. A transaction is now excused if the ledger refused it just before or after the batch that settled its orphan.
 - It demanded a payment whose sender has a revoked one that waits for a gap or for money. That failed 5 seeds. Such a payment is now excused while the arrears list the other's orphan. So one gap that is never closed can keep several accounts' payments waiting for up to an hour.
+
+Two things that were still too loose were tightened later.
+
+- Once any replay had passed a hole, every owed payment got five more minutes for the rest of the seed, and while one waited, so did every other check of the end. Now each owed payment needs its own excuse: it, or an earlier one of its sender's, is listed behind an orphan that was passed and is still owed.
+- An orphan was looked up in the arrears by its number, which another fork's orphans share. Now only arrears whose tip descends from it count.
+
+With both, 150 seeds of `TestReplaysUnderRandomFaults` passed, so the looseness had hidden nothing in those.

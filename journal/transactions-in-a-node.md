@@ -52,7 +52,7 @@ So the pointer costs plain orders nothing that shows here. Their peak rate was n
 | History | 0.8 |
 | Copying a draft's bytes as they grew, which is now done once | 0.7 |
 
-A payroll of 100,000 rows to existing accounts was final 0.7 to 1.7 s after its signing began, in eight posts to validators. Two posts to the follower took 1.6 and 3.7 s. In the second, 21 steps came three blocks late. An upstream holds about 71 full steps from one follower until it has checked them, and the follower sends the rest again later. That fits the numbers, but was not confirmed.
+A payroll of 100,000 rows to existing accounts was final 0.7 to 1.7 s after its signing began, in eight posts to validators. Two posts to the follower took 1.6 and 3.7 s. In the second, 21 steps came three blocks late. An upstream holds about 71 full steps from one follower until it has checked them, and the follower sends the rest again later. That fitted the numbers, but [the cause was another](thin-wallet.md#a-payroll).
 
 ## What went wrong
 

@@ -1,6 +1,6 @@
 # Where the time goes
 
-Each section is the reference cluster on a calm day: 150 validators of 2 cores with IFMA, in four sites that hold 30, 10, 30 and 30% of the stake, with a client in each site and the anchor's leader in the most central, `a`. Half of the senders pay by transactions, unless a row says plain. A tool that comes with fast blocks made the tables from the debug logs, which cost a little time themselves. The clocks were set before each run, and ended within 8 ms of each other. Each figure is one run.
+Each section is the reference cluster on a calm day: 150 validators of 2 cores with IFMA, in four sites that hold 30, 10, 30 and 30% of the stake, with a client in each site and the anchor's leader in the most central, `a`. Half of the senders pay by transactions, unless a row says plain. [`bench/hops`](../docs/measuring.md#where-the-time-goes) made the tables from the debug logs, which cost a little time themselves. The clocks were set before each run, and ended within 8 ms of each other. Each figure is one run.
 
 ## The limit
 
@@ -98,7 +98,7 @@ The last tenth were 9% in a, 4% in b, 21% in c, 64% in d.
 
 ## With fast blocks
 
-Those [are not in the code yet](what-holds-fast-blocks-back.md). These runs are on the default pace. The last three rows had other machines than the first five, and the host's theft differed from run to run, so small differences mean nothing.
+These are on the default pace. The last three rows had other machines than the first five, and the host's theft differed from run to run, so small differences mean nothing.
 
 | Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Times the limit |
 |---|---|---|---|
@@ -173,7 +173,7 @@ The last tenth were 13% in a, 5% in b, 15% in c, 65% in d.
 ### What stands in the way
 
 - **The slowest 1% are a stalled proposer's.** In the second run, one proposer had lost 0.97 of its 2 cores to the host. It took 0.5 s to execute a batch of 1,160 entries, and no block came for 0.9 s. That one block made the run's p99. Nobody takes a turn from a validator that is slow and still heard.
-- **A block takes 213 ms, and the distances need 90.** The three near sites hold 70% of the stake, so a quorum needs the far site as soon as a twentieth of them is stalled. Given when each validator really voted, votes arrive 8 to 11 ms after the distance alone would bring them. The rest is the batch: 75 ms until a quorum has the proposal, and 25 more to check and execute it.
+- **A block takes 213 ms, and the distances need 90.** The three near sites hold 70% of the stake, so a quorum needs the far site as soon as a twentieth of them is stalled. Given when each validator really voted, [votes arrive 8 to 11 ms after the distance alone would bring them](tracks.md). The rest is the batch: 75 ms until a quorum has the proposal, and 25 more to check and execute it.
 - **A payment waits for a whole block before its own,** since the next batch is cut only after the commit. Early proposals are not built.
 - **At 25,000 a second, execution still follows the cut.** A quorum had the proposal after 84 ms, and had executed it after 207. Executing the next batch while this one is voted on is not built. A profile of the earlier build was flat: signatures 16%, the Ledger lane 21%, links 15%, the loop 15%, and parsing transactions 7%. With half of the senders on transactions, it gained nothing that shows in the slowest 1%.
 

@@ -17,6 +17,8 @@ const (
 	MaxSteps = 256
 	// MaxLife is the most seconds from a transaction's since to its expiry.
 	MaxLife = uint64(chain.OrderLife / time.Second)
+	// StampLife is how many seconds a record in the table takes an ID. A quiet table forgets nothing, and next month's rent must pay.
+	StampLife = 24 * 60 * 60
 	// Never is the last second that a field can hold. It is the cutover of an account that must migrate first.
 	Never = math.MaxUint32
 

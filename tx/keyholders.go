@@ -55,8 +55,8 @@ func (k Keyholders) Address() chain.Key {
 	return sha256.Sum256(k.append([]byte("kestrel/keyholders/v1")))
 }
 
-// weight counts the dearest keys that could sign, so that the choice of those that do changes no fee.
-func (k Keyholders) weight() int {
+// Weight counts the dearest keys that could sign, so that the choice of those that do changes no fee.
+func (k Keyholders) Weight() int {
 	passkeys := 0
 	for _, holder := range k.Keys {
 		if holder.Scheme != Ed25519 {

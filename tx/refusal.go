@@ -45,7 +45,7 @@ var explanations = map[Refusal]string{
 	RefusedEnd:         "it expires after its grant's end",
 	RefusedTime:        "it has expired, or its time has not come",
 	RefusedNoPayer:     "its payer has no account",
-	RefusedNoSponsor:   "its sponsor has no account",
+	RefusedNoSponsor:   "its sponsor has no account, or has made plain payments and must migrate first",
 	RefusedUnconverted: "its payer still pays by nonce, and must convert first",
 	RefusedCutover:     "it does not name its payer's present cutover",
 	RefusedMigrate:     "its payer has made plain payments, and must migrate before a lasting order",

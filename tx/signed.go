@@ -187,7 +187,7 @@ func (t *Signed) Weight() int { return t.envelope.weight(&t.step) }
 func (e *Envelope) weight(s *Step) int {
 	weight := s.Len() - 1
 	for _, a := range e.authorities() {
-		weight += a.Keyholders.weight()
+		weight += a.Keyholders.Weight()
 	}
 	return weight
 }

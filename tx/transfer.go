@@ -46,13 +46,30 @@ func (r *Reference) UnmarshalText(text []byte) error { return (*chain.Hash)(r).U
 
 // PayrollSteps sorts a payroll's rows and cuts them into steps, so that a sheet has the same terms in any order.
 func PayrollSteps(rows []Transfer) (steps []Step) {
-	sorted := slices.SortedFunc(slices.Values(rows), func(a, b Transfer) int {
-		return cmp.Or(a.To.Compare(b.To), cmp.Compare(a.Amount, b.Amount), bytes.Compare(a.Reference[:], b.Reference[:]))
-	})
+	sorted, _ := SortRows(rows)
 	for some := range slices.Chunk(sorted, MaxOperations) {
 		steps = append(steps, Step{Transfers: some})
 	}
 	return steps
+}
+
+// SortRows returns rows as a payroll pays them, and the place that each had. Equal rows keep their sequence.
+func SortRows(rows []Transfer) (sorted []Transfer, places []int) {
+	sorted, places = make([]Transfer, len(rows)), make([]int, len(rows))
+	for i := range places {
+		places[i] = i
+	}
+	slices.SortFunc(places, func(i, j int) int {
+		a, b := &rows[i], &rows[j]
+		if order := a.To.Compare(b.To); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.Amount, b.Amount), bytes.Compare(a.Reference[:], b.Reference[:]), i-j)
+	})
+	for i, place := range places {
+		sorted[i] = rows[place]
+	}
+	return sorted, places
 }
 
 var errTotal = errors.New("its transfers add up to more than 2^64-1")

@@ -88,7 +88,7 @@ func (a *audit) checkAnchor() {
 
 func (a *audit) checkAcceptedProof(index int, header spec.Header, before spec.Terms) {
 	a.count("anchored proofs")
-	if header.Cursor < before.Overdue {
+	if header.Cursor < max(before.Overdue, before.Cutoff) {
 		a.violate(Registrations, "entry %d accepts a proof with %d registrations when %d are past their deadline", index, header.Cursor, before.Overdue)
 	}
 	if header.Fork != before.Fork {

@@ -118,6 +118,7 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkFirstStarts()
 	a.checkAttempts()
 	a.checkRenewals()
+	a.checkSuspensions()
 	a.checkCustody()
 	a.checkWords()
 	a.checkArchives(options.Gone)

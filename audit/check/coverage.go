@@ -61,6 +61,9 @@ func (a *audit) checkCoverage(options Options) {
 		wanted = append(wanted, "lookups of orders", "late repeats of orders", "rows of payrolls listed", "receipts dropped", "receipts of deposits",
 			"movements listed", "payments in a history of orders", "payments in an exit's history")
 	}
+	if a.Version > 9 && options.EveryFault {
+		wanted = append(wanted, "suspensions", "rescues")
+	}
 	if a.Version > 8 {
 		wanted = append(wanted, "transactions rolled back", "transactions dropped: replaced", "transactions refused: funds",
 			"lasting records paid", "lasting records cancelled", "proofs of records", "postings paged")

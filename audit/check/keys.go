@@ -60,7 +60,7 @@ func (a *audit) countFirstStart(key spec.Hash, terms spec.Terms) {
 	}
 }
 
-func overAThird(set spec.Set, keys map[spec.Hash]bool) bool { return 3*set.Held(keys) > set.Total() }
+func overAThird(set spec.Set, keys map[spec.Hash]bool) bool { return 3*set.Held(keys) > set.Whole() }
 
 // checkAttempts holds each token to its terms, and a removal for good.
 func (a *audit) checkAttempts() {

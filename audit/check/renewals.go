@@ -44,7 +44,7 @@ func isRenewal(e record.Entry) bool {
 func (a *audit) checkRenewals() {
 	commits := a.commitTimes()
 	for i, entry := range a.Log {
-		if !isRenewal(entry) {
+		if !isRenewal(entry) || (!entry.Renewal && a.moments[i].protocol >= 8) { // that registration now brings a list or a size of set
 			continue
 		}
 		a.count("renewals")

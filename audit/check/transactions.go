@@ -116,6 +116,8 @@ func kindOf(t *spec.Transaction) string {
 	switch {
 	case t.Cancels():
 		return "cancels"
+	case t.Migration != nil:
+		return "migrations"
 	case t.Steps > 1:
 		return "steps of payrolls"
 	case t.Made:
@@ -157,6 +159,8 @@ func (a *audit) mayRefuse(t *spec.Transaction, r record.Rebuff) bool {
 		return a.closedBy(t, spec.ErrTooOld, r.Answered)
 	case "refused funds":
 		return a.unfunded(t)
+	case "refused cutover", "refused must_migrate", "refused unconverted": // a node may lag behind its payer's migration
+		return slices.ContainsFunc(a.Transactions, func(other *spec.Transaction) bool { return other.Payer == t.Payer && other.Migration != nil })
 	case "refused id_taken":
 		return slices.ContainsFunc(a.Transactions, func(other *spec.Transaction) bool {
 			return other.OrderID == t.OrderID && other.Payer == t.Payer && other.Date != t.Date
@@ -194,7 +198,8 @@ func (a *audit) falseRecord(answer record.Lasting) string {
 	want, said := state.Records[state.RecordOf(spec.KindOrder, answer.Order)], answer.Orders[0]
 	a.count("lasting records " + said.State)
 	if want == nil && said.State != "unknown" ||
-		want != nil && (said.State != []string{"", "open", "paid", "cancelled"}[want[0]] || !slices.Equal(said.Steps, spec.StepsIn(want))) {
+		want != nil && (said.State != []string{"", "open", "paid", "cancelled", "old"}[want[0]] || !slices.Equal(said.Steps, spec.StepsIn(want))) ||
+		answer.Cutover != state.Cutover(answer.Order.Payer) {
 		return "the audit's ledger has another"
 	}
 	if answer.Proof == nil {

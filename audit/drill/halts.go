@@ -41,13 +41,7 @@ func (c *Cluster) LoseKey(ctx context.Context, r *recorder.Recorder) error {
 // LoseRecords halts the chain by wiping the signing records of over a third of the stake, and waits for it to renew itself.
 func (c *Cluster) LoseRecords(ctx context.Context, r *recorder.Recorder) (err error) {
 	s, old := &saboteur{Cluster: c, r: r}, r.Terms()
-	var victims []int
-	var lost uint64
-	for _, node := range r.Random(8).Perm(validators) {
-		if 3*lost <= c.foundersStake() {
-			victims, lost = append(victims, node), lost+c.Net.Genesis.Stakes[c.Net.Nodes[node].Key]
-		}
-	}
+	victims := c.overAThird(r.Random(8).Perm(validators))
 	back := s.outage(record.Wiped, ": [signer]", victims...)
 	for _, node := range victims {
 		c.nodes[node].kill()
@@ -58,6 +52,38 @@ func (c *Cluster) LoseRecords(ctx context.Context, r *recorder.Recorder) (err er
 	back()
 	letRun(ctx, r, old)
 	return err
+}
+
+// LoseQuorum halts the chain by killing over a third of the stake, and waits for the anchor to suspend them. They then come back.
+func (c *Cluster) LoseQuorum(ctx context.Context, r *recorder.Recorder) (err error) {
+	s, old := &saboteur{Cluster: c, r: r}, r.Terms()
+	victims := c.overAThird(r.Random(9).Perm(validators))
+	back := s.outage(record.Killed, ", and will be suspended", victims...)
+	for _, node := range victims {
+		c.nodes[node].kill()
+	}
+	letRun(ctx, r, old)
+	posted := r.Terms().Posted
+	for _, node := range victims {
+		err = errors.Join(err, c.nodes[node].start())
+	}
+	back()
+	recorder.Await(ctx, 90*time.Second, func() bool {
+		now := r.Terms()
+		return now.Posted > posted && now.Suspended == 0 && now.Checkpoint.SetCursor == now.Posted
+	})
+	return err
+}
+
+// overAThird returns the first of some founders that hold so much of their stake.
+func (c *Cluster) overAThird(nodes []int) (first []int) {
+	var stake uint64
+	for _, node := range nodes {
+		if 3*stake <= c.foundersStake() {
+			first, stake = append(first, node), stake+c.Net.Genesis.Stakes[c.Net.Nodes[node].Key]
+		}
+	}
+	return first
 }
 
 func (c *Cluster) foundersStake() uint64 { return spec.SetOf(c.Net.Genesis.Stakes, validators).Total() }

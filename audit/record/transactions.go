@@ -12,9 +12,10 @@ type Rebuff struct {
 // Lasting is a node's answer about the record of one order with no date.
 type Lasting struct {
 	Call
-	Order  spec.OrderKey
-	Since  uint64
-	Orders []struct {
+	Order   spec.OrderKey
+	Since   uint64
+	Cutover uint64 `json:",omitempty"`
+	Orders  []struct {
 		State string
 		Terms spec.Hex `json:",omitempty"`
 		Steps []uint64 `json:",omitempty"`

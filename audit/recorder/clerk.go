@@ -56,19 +56,26 @@ func (r *Recorder) startClerks(ctx, after context.Context, p *payer) {
 func (c *clerk) convert(ctx context.Context, next uint64) {
 	w := &patient{Recorder: c.Recorder, random: c.random, secret: c.secret}
 	w.seeThrough(ctx, w.sign(next, 1))
-	var second uint64
+	_, second := c.awaitAccount(ctx, func(a spec.Account) bool { return a.Nonce > next })
+	conversion := spec.OrderKey{Payer: c.secret.Key()}.Payment(spec.Stops, second)
+	conversion.Reference = next + 1
+	c.work(ctx, c.random, conversion)
+}
+
+// awaitAccount returns the clerk's own, once it is as wanted in an anchored batch, and that batch's second.
+func (c *clerk) awaitAccount(ctx context.Context, wanted func(spec.Account) bool) (account spec.Account, second uint64) {
 	Await(ctx, time.Hour, func() bool {
 		var proof struct {
 			Account spec.AccountProof
 			Batch   spec.BatchHeader
 		}
-		_, err := c.ask(ctx, c.anyNode(c.random), fmt.Sprintf("/v1/accounts/%v/proof", c.secret.Key()), nil, &proof)
-		second = proof.Batch.Time / 1000
-		return err == nil && proof.Account.Of(c.secret.Key()).Nonce > next
+		if _, err := c.ask(ctx, c.anyNode(c.random), fmt.Sprintf("/v1/accounts/%v/proof", c.secret.Key()), nil, &proof); err != nil {
+			return false
+		}
+		account, second = proof.Account.Of(c.secret.Key()), proof.Batch.Time/1000
+		return wanted(account)
 	})
-	conversion := spec.OrderKey{Payer: c.secret.Key()}.Payment(spec.Stops, second)
-	conversion.Reference = next + 1
-	c.work(ctx, c.random, conversion)
+	return account, second
 }
 
 func (c *clerk) place(ctx context.Context) {

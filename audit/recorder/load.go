@@ -74,7 +74,7 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	r.startAsking(after, rate)
 	r.startPatients(ctx, after, p)
 	r.startClerks(ctx, after, p)
-	r.startTreasurers(ctx, after)
+	r.startTreasurers(ctx, after, p)
 	r.startStopwatches(ctx, after, p)
 	resending := r.Random(2)
 	r.every(after, time.Second, func() { r.send(after, resending, r.stale()) })

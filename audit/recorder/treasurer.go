@@ -41,15 +41,47 @@ type task struct {
 	steps [][]spec.Transfer
 }
 
+// lagging has the refusals of a node that has yet to see a conversion or a migration.
+var lagging = []string{"unconverted", "must_migrate", "cutover"}
+
 func (r *Recorder) treasurers() []spec.Secret {
 	first := r.plainWallets() + timedWallets
 	return r.wallets[first : first+treasurerWallets]
 }
 
-func (r *Recorder) startTreasurers(ctx, after context.Context) {
+// startTreasurers has the second pay by a nonce first, so that it must migrate.
+func (r *Recorder) startTreasurers(ctx, after context.Context, p *payer) {
 	for i, wallet := range r.treasurers() {
 		t := &treasurer{Recorder: r, random: r.Random(400 + uint64(i)), secret: wallet, workers: make(chan struct{}, mostWorkers)}
-		r.every(ctx, time.Second, func() { t.place(after) })
+		var migrating sync.Once
+		r.every(ctx, time.Second, func() {
+			if i == 1 {
+				migrating.Do(func() { t.migrate(after, p.next[wallet.Key()]) })
+			}
+			t.place(after)
+		})
+	}
+}
+
+func (t *treasurer) job(number int) spec.Envelope {
+	return spec.Envelope{Chain: t.Chain, Payer: t.secret.Key(), OrderID: sha256.Sum256(fmt.Append(nil, "job-", number))}
+}
+
+// migrate imports the ID of the second job, which must then never pay.
+func (t *treasurer) migrate(ctx context.Context, next uint64) {
+	c := &clerk{Recorder: t.Recorder, random: t.random, secret: t.secret}
+	c.convert(ctx, next)
+	for end := ""; end != spec.Final && ctx.Err() == nil; {
+		account, second := c.awaitAccount(ctx, spec.Account.Converted)
+		e, old := t.job(0), t.job(2)
+		view, err := t.askLasting(ctx, t.anyNode(t.random), e.Undated(), false)
+		if err != nil {
+			continue
+		} else if view.Cutover != spec.Never {
+			return
+		}
+		e.Since, e.Expiry, e.Cutover, e.MaxFee = second, second+fullWindow, spec.Never, math.MaxUint64
+		end = t.seeThrough(ctx, t.random, spec.SignMigration(e, t.secret, spec.Migration{Old: old.Undated(), Count: account.Count(), Second: second}))
 	}
 }
 
@@ -57,10 +89,10 @@ func (t *treasurer) place(ctx context.Context) {
 	if len(t.workers) > mostWorkers-3 {
 		return
 	}
-	first := task{Envelope: spec.Envelope{Chain: t.Chain, Payer: t.secret.Key(), OrderID: sha256.Sum256(fmt.Append(nil, "job-", t.made+1))}}
+	first := task{Envelope: t.job(t.made + 1)}
 	// Every worker's since for a dated ID is from this proof, which is older than all that is signed for the ID.
 	view, err := t.askLasting(ctx, t.anyNode(t.random), first.Undated(), false)
-	if err != nil {
+	if err != nil || view.Cutover == spec.Never {
 		return
 	}
 	t.made++
@@ -131,10 +163,11 @@ func (t *treasurer) round(ctx context.Context, random *rand.Rand, job task) (aga
 	var entered []uint64
 	if job.Date == 0 {
 		view, err := t.askLasting(ctx, t.anyNode(random), job.Undated(), random.IntN(provenEvery) == 0)
-		if err != nil {
+		if err != nil || view.Cutover == spec.Never {
 			return true
 		}
 		order := view.Orders[0]
+		job.Cutover = view.Cutover
 		// One worker in four tries even so, as would one with an older proof.
 		if terms := spec.SignSteps(job.Envelope, t.secret, job.steps...)[0].Terms(); random.IntN(4) > 0 && order.State != "unknown" &&
 			(order.State != "open" || job.steps[0] != nil && !bytes.Equal(terms, order.Terms)) {
@@ -167,7 +200,10 @@ func (t *treasurer) seeThrough(ctx context.Context, random *rand.Rand, signed *s
 	addOnce(t.Recorder, id, &t.record.Transactions, signed)
 	for node, placed := t.anyNode(random), false; Sleep(ctx, 200*time.Millisecond); {
 		if !placed {
-			if refused := t.postTransaction(ctx, node, signed); refused != nil && !refused.temporary() {
+			if refused := t.postTransaction(ctx, node, signed); refused != nil && slices.Contains(lagging, refused.Refusal) {
+				node = t.anyNode(random)
+				continue
+			} else if refused != nil && !refused.temporary() {
 				return cmp.Or(refused.Refusal, refused.Code)
 			}
 		}

@@ -106,6 +106,7 @@ type Terms struct {
 	Posted     uint64
 	Overdue    uint64 // registrations before this cursor are past their deadline
 	Cutoff     uint64 // the cursor of the required fork's fork block
+	Suspended  int    // the keys on the newest list
 }
 
 // Log folds the anchor's log. It takes the entries on trust; judging them is the checker's job.
@@ -128,21 +129,29 @@ type Log struct {
 	chain         Hash
 	registrations []Registration
 	cursorHashes  []Hash
-	dueThisEpoch  uint64
-	sets          map[uint64]Set
-	// seats is by cursor, and epochLengths by number, up to the next epoch.
+	// list is the newest of the suspended, which the next registration brings.
+	list         []Suspension
+	dueThisEpoch uint64
+	sets         map[uint64]Set
+	// lists and seats are by cursor, and epochLengths by number, up to the next epoch.
+	lists        [][]Suspension
 	seats        []uint64
 	epochLengths []time.Duration
 }
 
 func NewLog(g *Genesis) *Log {
 	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, Keys: []Hash{g.Anchor}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{},
-		seats: []uint64{g.MaxValidators}, epochLengths: []time.Duration{g.Epoch}}
+		lists: [][]Suspension{nil}, seats: []uint64{g.MaxValidators}, epochLengths: []time.Duration{g.Epoch}}
 }
 
 // Add folds in the next entry.
 func (l *Log) Add(e Entry) {
-	switch {
+	switch list, isList := e.Suspensions(); {
+	case isList:
+		l.list, l.Suspended = list, len(list)
+	case e.Rescue():
+		l.Fork++
+		l.Cutoff = l.Posted
 	case e.Handover() != nil:
 		l.Keys = append(l.Keys, e.Handover().Key)
 	case e.Fact != nil && e.Fact.Kind == "first-protocol":
@@ -155,7 +164,7 @@ func (l *Log) Add(e Entry) {
 			digest = H("kestrel/seats/v1", []Hash{digest}, seats)
 		}
 		l.seats = append(l.seats, seats)
-		next := H("kestrel/cursor/v1", []Hash{l.cursorHashes[l.Posted], digest})
+		next := H("kestrel/cursor/v1", []Hash{l.cursorHashes[l.Posted], l.bringList(digest)})
 		l.cursorHashes = append(l.cursorHashes, next)
 		l.registrations = append(l.registrations, *e.Registration)
 		l.Posted++
@@ -178,7 +187,7 @@ func (l *Log) Add(e Entry) {
 		l.Checkpoint = *e.Proof
 	case e.Renewal:
 		l.Fork++
-		l.Cutoff = max(l.Overdue, l.Checkpoint.Cursor)
+		l.Cutoff = max(l.Overdue, l.Cutoff, l.Checkpoint.Cursor)
 	case e.Epoch != nil:
 		l.epochLengths = append(l.epochLengths, l.EpochInForce())
 		for founder := range l.genesis.Stakes {
@@ -186,7 +195,7 @@ func (l *Log) Add(e Entry) {
 				l.Unstarted[founder] = true
 			}
 		}
-		if l.dueThisEpoch > max(l.Overdue, l.Checkpoint.Cursor) {
+		if l.dueThisEpoch > max(l.Overdue, l.Cutoff, l.Checkpoint.Cursor) {
 			l.Fork++
 			l.Cutoff = l.dueThisEpoch
 		}
@@ -209,7 +218,7 @@ func (l *Log) Stakes(cursor uint64) map[Hash]uint64 {
 // Set is the validator set at a cursor, or nil if the log is not that long.
 func (l *Log) Set(cursor uint64) Set {
 	if l.sets[cursor] == nil && cursor <= l.Posted {
-		l.sets[cursor] = SetOf(l.Stakes(cursor), l.seats[cursor])
+		l.sets[cursor] = SetOf(l.Stakes(cursor), l.seats[cursor]).suspending(l.lists[cursor])
 	}
 	return l.sets[cursor]
 }

@@ -25,13 +25,15 @@ type Ledger struct {
 	amended  amended
 	// replay is set while a replay's batch is executed.
 	replay Replay
+	// oldAccounts are the first in Order, for which that batch charges no opening fee.
+	oldAccounts int
 }
 
 // ErrNonceUsed means that a payment would be applied on top of itself or a rival.
 var ErrNonceUsed = errors.New("its nonce is used already")
 
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, maps.Clone(l.Records), l.amended, nil}
+	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, maps.Clone(l.Records), l.amended, nil, 0}
 }
 
 // Yields has the least cost of each sender's covered payments that have failed in a batch. A later payment

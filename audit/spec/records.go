@@ -11,8 +11,9 @@ import (
 
 // The kinds of lasting record that the audit's transactions make.
 const (
-	KindHold  = 2
-	KindOrder = 3
+	KindSettings = 0
+	KindHold     = 2
+	KindOrder    = 3
 )
 
 // RecordKey is an account's index, a kind and an order's key.

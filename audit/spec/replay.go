@@ -17,10 +17,13 @@ const (
 	replayNonce = spareNonce + 3<<41
 	// The arrears follow the fees and one flag. Their fork comes first, and whether they hold payments back is their last byte but one.
 	arrearsAt, arrearsSize, mostArrears = 49, 194, 8
-	defaultNewAccounts                  = 1000
+	// Arrears whose first orphan is 0 stand for a census.
+	firstOrphanAt, timeAt                  = 48, 168
+	censusSize, mostCensuses, censusMillis = 24, 64, 3 * 3600 * 1000
+	defaultNewAccounts                     = 1000
 )
 
-var arrearsKey = RecordKeyOf(1<<32-1, 0, OrderKey{Number: 1})
+var arrearsKey, censusKey = RecordKeyOf(1<<32-1, 0, OrderKey{Number: 1}), RecordKeyOf(1<<32-1, 0, OrderKey{Number: 2})
 
 // OfReplay says whether the entry is one of those that begin a replay's batch.
 func (p Payment) OfReplay() bool { return p.Nonce>>41 == replayNonce>>41 }
@@ -93,15 +96,38 @@ func (l *Ledger) BeginReplay(b Batch, seq uint64) (err error) {
 		}
 	}
 	its := l.replay[arrearsAt:][:arrearsSize]
+	millis := binary.BigEndian.Uint64(its[timeAt:])
+	if binary.BigEndian.Uint64(its[firstOrphanAt:]) == 0 {
+		l.takeCensus(millis)
+		return err
+	}
+	l.oldAccounts = len(l.Order)
+	if censuses := l.censuses(millis); len(censuses) > 0 {
+		l.oldAccounts = int(binary.BigEndian.Uint64(censuses[0][16:]))
+	}
 	all := append(slices.DeleteFunc(l.arrears(), func(a []byte) bool { return bytes.Equal(a[:8], its[:8]) }), its)
 	slices.SortFunc(all, bytes.Compare)
 	l.Records.set(arrearsKey, slices.Concat(all[max(len(all)-mostArrears, 0):]...))
 	return err
 }
 
+// censuses returns those that count at some time: each has a fork, a time and a number of accounts.
+func (l *Ledger) censuses(millis uint64) [][]byte {
+	all := slices.Collect(slices.Chunk(l.Records[censusKey], censusSize))
+	return slices.DeleteFunc(all, func(c []byte) bool { return binary.BigEndian.Uint64(c[8:])+censusMillis <= millis })
+}
+
+func (l *Ledger) takeCensus(millis uint64) {
+	note := slices.Concat(l.censuses(millis)...)
+	for _, n := range []uint64{l.replay.Fork(), millis, uint64(len(l.Order))} {
+		note = appendNumber(note, n, 8)
+	}
+	l.Records.set(censusKey, note[max(len(note)-mostCensuses*censusSize, 0):])
+}
+
 // opensAgain says whether an entry of this batch may pay the opening fee for an account that exists.
 func (l *Ledger) opensAgain(payee Hash) bool {
-	return l.replay != nil && l.Accounts[payee].Nonce == 0 && !isExit(payee)
+	return l.replay != nil && l.Accounts[payee].Nonce == 0 && !isExit(payee) && slices.Contains(l.Order[l.oldAccounts:], payee)
 }
 
 // A restated batch is one whose fees were not those in force. hash is that of the amendments through its first.

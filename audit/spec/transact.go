@@ -12,6 +12,8 @@ const (
 	noPlain = 1 << 50
 	noPast  = 1 << 49
 	day     = 24 * 60 * 60
+	// Never is the cutover of an account that has made plain payments, and has not migrated.
+	Never = 1<<32 - 1
 )
 
 // The states of a lasting order, as its record's first byte has them.
@@ -19,6 +21,7 @@ const (
 	StateOpen = 1 + iota
 	StatePaid
 	StateCancelled
+	StateOld
 )
 
 // The reasons for which a ledger refuses a transaction that its payer has signed, besides ErrOrderOver.
@@ -31,6 +34,21 @@ var (
 // RecordOf is the key of one of an order's lasting records.
 func (l *Ledger) RecordOf(kind byte, order OrderKey) RecordKey {
 	return RecordKeyOf(uint64(slices.Index(l.Order, order.Payer)), kind, order)
+}
+
+// Count is how much an account has sent.
+func (a Account) Count() uint64 { return a.Nonce % noPast }
+
+// Converted says whether it has left nonces for orders.
+func (a Account) Converted() bool { return a.Nonce >= converted }
+
+// Cutover is what an account's lasting orders must name.
+func (l *Ledger) Cutover(payer Hash) uint64 {
+	if settings := l.Records[l.RecordOf(KindSettings, OrderKey{Payer: payer})]; settings != nil {
+		return uint64(binary.BigEndian.Uint32(settings))
+	}
+	account := l.Accounts[payer]
+	return Never * flag(account.Count() > 0 && account.Nonce&(noPlain|noPast) == 0)
 }
 
 // Closes says why a transaction can enter no later ledger, whatever the time, or returns nil.
@@ -77,12 +95,16 @@ func (l *Ledger) admit(t *Transaction, second uint64) error {
 	payer, exists := l.Accounts[t.Payer]
 	lasts := l.Records[l.RecordOf(KindOrder, t.Undated())] != nil
 	switch {
-	case !exists || payer.Nonce > 0 && payer.Nonce < converted:
+	case !exists || payer.Nonce > 0 && !payer.Converted():
 		return errors.New("its payer has no account, or has not converted")
 	case second < max(t.Since, t.Date) || second > t.Expiry:
 		return fmt.Errorf("second %d is outside its window", second)
-	case t.Date == 0 && (t.Cutover != 0 || payer.Nonce%noPast > 0 && payer.Nonce&(noPlain|noPast) == 0):
-		return errors.New("its payer has made plain payments, or it names another cutover")
+	case t.Date == 0 && t.Cutover != l.Cutover(t.Payer):
+		return errors.New("it names another cutover")
+	case t.Date == 0 && (t.Cutover == Never) != (t.Migration != nil):
+		return errors.New("just an account with a past must migrate")
+	case t.Migration != nil && t.Migration.Count != payer.Count():
+		return errors.New("it migrates at another count")
 	case t.Made || t.Date == 0 && lasts:
 	case lasts || l.Table.has(t.Undated(), max(l.Table.Floor, t.Since-min(t.Since, day))+1):
 		return ErrIDTaken
@@ -105,7 +127,8 @@ func (l *Ledger) Transact(rules Rules, t *Transaction, second, claimedFee uint64
 		sent += row.Amount
 	}
 	record, holds, begins := l.advance(t, sent)
-	payer, fee := l.Accounts[t.Payer], rules.Fee*t.Weight()+rules.OpeningFee*(uint64(len(opened))+flag(begins))
+	imports := t.Migration != nil && l.Records[l.RecordOf(KindOrder, t.Migration.Old)] == nil
+	payer, fee := l.Accounts[t.Payer], rules.Fee*t.Weight()+rules.OpeningFee*(uint64(len(opened))+flag(begins)+flag(imports))
 	for _, row := range t.Transfers {
 		if fee < claimedFee && !opened[row.To] && l.opensAgain(row.To) {
 			fee, opened[row.To] = fee+rules.OpeningFee, true
@@ -114,7 +137,13 @@ func (l *Ledger) Transact(rules Rules, t *Transaction, second, claimedFee uint64
 	if fee > t.MaxFee || payer.Balance+holds[0] < fee+sent+holds[1] {
 		return nil, ErrFunds
 	}
-	counts := [2]uint64{payer.Nonce % noPast, payer.Nonce%noPast + uint64(len(t.Transfers))}
+	if imports {
+		l.Records.set(l.RecordOf(KindOrder, t.Migration.Old), append([]byte{StateOld}, make([]byte, 16)...))
+	}
+	if t.Migration != nil {
+		l.Records.set(l.RecordOf(KindSettings, OrderKey{Payer: t.Payer}), append(appendNumber(nil, t.Migration.Second, 4), 0, 0))
+	}
+	counts := [2]uint64{payer.Count(), payer.Count() + uint64(len(t.Transfers))}
 	if t.Date == 0 {
 		payer.Nonce |= noPlain
 		l.Records.set(l.RecordOf(KindOrder, t.Key()), record)

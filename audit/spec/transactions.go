@@ -28,11 +28,18 @@ type Envelope struct {
 	Date, Steps, Total, Placed, Since, Expiry, Cutover, MaxFee uint64
 }
 
-// Transaction is an envelope and one step. A step with no transfers is a cancel.
+// Migration is a step that imports one old order with no terms, and then migrates its payer.
+type Migration struct {
+	Old           OrderKey
+	Count, Second uint64
+}
+
+// Transaction is an envelope and one step. A step with no transfers and no migration is a cancel.
 type Transaction struct {
 	Envelope
 	Step      uint64
 	Transfers []Transfer
+	Migration *Migration `json:",omitempty"`
 	Path      []Hash
 	Signature Signature
 }
@@ -62,17 +69,22 @@ func (e *Envelope) Terms() []byte {
 	return new(H("kestrel/terms/v1", []Hash{e.Root}, e.Steps, e.Total, e.Placed, 0))[:16]
 }
 
-func (t *Transaction) Cancels() bool { return len(t.Transfers) == 0 }
+func (t *Transaction) Cancels() bool { return len(t.Transfers) == 0 && t.Migration == nil }
 
 // Weight counts its operations, since it has one signature.
-func (t *Transaction) Weight() uint64 { return max(uint64(len(t.Transfers)), 1) }
+func (t *Transaction) Weight() uint64 {
+	return max(uint64(len(t.Transfers)), 1) + flag(t.Migration != nil)
+}
 
 func (t *Transaction) stepBytes() []byte {
 	data := appendNumber(appendNumber(nil, t.Step, 2), t.Weight(), 2)
 	for _, row := range t.Transfers {
 		data = append(appendNumber(append(append(data, 1), row.To[:]...), row.Amount, 8), row.Reference[:]...)
 	}
-	if t.Cancels() {
+	if m := t.Migration; m != nil {
+		data = append(appendNumber(appendNumber(append(data, 6), m.Old.Series, 3), m.Old.Number, 7), make([]byte, 16)...)
+		return appendNumber(appendNumber(append(data, 7), m.Count, 8), m.Second, 4)
+	} else if t.Cancels() {
 		return append(data, 2)
 	}
 	return data
@@ -119,6 +131,14 @@ func SignSteps(e Envelope, payer Secret, steps ...[]Transfer) []*Transaction {
 		t.Envelope, t.Signature = e, signature
 	}
 	return all
+}
+
+// SignMigration is SignSteps for a migration.
+func SignMigration(e Envelope, payer Secret, m Migration) *Transaction {
+	t := &Transaction{Envelope: e, Migration: &m}
+	t.Payer, t.Steps, t.Root = payer.Key(), 1, t.leaf()
+	t.Signature = payer.Sign(t.Hash())
+	return t
 }
 
 // Sound says why no ledger may take the transaction, if so.

@@ -1,4 +1,4 @@
-// Command age runs a chain's anchor log through a day, a month and a year, and prints
+// Command age runs a chain's anchor log through a day, a week and a month, and prints
 // what the anchor, a node, a joiner and a wallet then pay for it.
 package main
 
@@ -24,11 +24,11 @@ import (
 
 const (
 	validators = 150
-	// retained is the history that a node keeps by default at 3,000 payments a second.
-	retained     chain.Height = 70 * 60
-	segmentBytes              = 4 << 20
-	stride                    = 10 * time.Minute
-	day                       = 24 * time.Hour
+	// retainedFor is the history that a node keeps by default at 3,000 payments a second.
+	retainedFor  = 70 * time.Minute
+	segmentBytes = 4 << 20
+	stride       = 10 * time.Minute
+	day          = 24 * time.Hour
 )
 
 // A world is an anchor and a node that read one life of a chain.
@@ -42,9 +42,13 @@ type world struct {
 }
 
 func main() {
-	days := flag.String("days", "1,30,365", "the ages to measure at; a year takes 13 GB of disk")
+	days := flag.String("days", "1,7,30", "the ages to measure at; each block takes 400 bytes of disk")
+	every := flag.Duration("every", chain.DefaultBlockInterval, "the time between final blocks")
 	parent := flag.String("dir", "", "where to make the scratch folder")
 	flag.Parse()
+	if *every < time.Millisecond {
+		log.Fatalf("-every takes 1ms or more, not %s", *every)
+	}
 	var ages []time.Duration
 	for text := range strings.SplitSeq(*days, ",") {
 		count, err := strconv.Atoi(strings.TrimSpace(text))
@@ -57,7 +61,7 @@ func main() {
 	began := chain.TimeOf(time.Now())
 	w := &world{Life: anchortest.NewLife(anchortest.New(validators, validators, time.Minute), began), began: began, root: must.Get(os.MkdirTemp(*parent, "age"))}
 	defer os.RemoveAll(w.root)
-	w.ProofEvery = time.Second
+	w.ProofEvery = *every
 	w.anchorDir, w.nodeDir = must.Get(disk.OS(filepath.Join(w.root, "anchor"))), must.Get(disk.OS(filepath.Join(w.root, "node")))
 	for _, age := range ages {
 		w.anchor, w.node = w.loadAnchor(), w.openNode(w.nodeDir)
@@ -97,7 +101,7 @@ func (w *world) ageTo(end chain.Time) {
 	for old := w.anchor.Summary(); w.anchor.Summary() == old; {
 		w.read(w.Run(10 * time.Second))
 	}
-	w.read(w.Run(time.Hour))
+	w.read(w.Run(time.Duration(anchor.DefaultPeriod.Batches) * w.ProofEvery * 7 / 8))
 }
 
 func (w *world) read(run []anchor.Entry) {
@@ -106,6 +110,7 @@ func (w *world) read(run []anchor.Entry) {
 	if s := w.anchor.Summary(); s != nil {
 		do(w.node.Keep(s))
 	}
+	retained := chain.Height(retainedFor / w.ProofEvery)
 	do(w.node.Forget(max(w.node.Log().Checkpoint().Height, retained) - retained))
 }
 

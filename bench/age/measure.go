@@ -22,7 +22,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const repeats = 41
+const repeats = 11
 
 func (w *world) measure() {
 	starts("anchor's restart", func() io.Closer { return w.loadAnchor() })

@@ -29,7 +29,7 @@ var (
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
 	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
-	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; year pays twelve from one book, new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
+	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; follower pays in Go through one, new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
 )
 
 // A run is one size's cluster, and where its timings go.
@@ -79,7 +79,7 @@ func (r *run) onDevnet(work func()) {
 		}
 	}()
 	r.time("`devnet`, until ready", 1, func(int) {
-		p := r.start("devnet", "--dir", r.path("net"), "--validators", "2", "--standby", "0", "--wallets", r.wallets)
+		p := r.start("devnet", "--dir", r.path("net"), "--validators", "2", "--standby", strconv.Itoa(strings.Count(*ways, "follower")), "--wallets", r.wallets)
 		r.until(p, func() bool { r.manifest, _ = devnet.Read(r.path("net")); return r.manifest != nil })
 	})
 	work()

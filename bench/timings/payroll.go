@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -17,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // payrolls times what an employer does, on an idle chain. Each kind of sheet has a payer of its own.
@@ -28,16 +28,18 @@ func (r *run) payrolls(rows int) {
 			r.byCommand(payees)
 		case "go":
 			r.inGo(keys.TestWallet(r.manifest.Family, rows+3), payees)
+		case "follower":
+			wallet := r.client(r.manifest.Nodes[2].API).Wallet(keys.TestWallet(r.manifest.Family, rows+2))
+			payroll := wages(payees)
+			r.time("Go: `PayPayroll`, through a follower", 1, func(int) { must.Get(wallet.PayPayroll(r.ctx, payroll)) })
 		case "typescript":
 			r.inTypeScript(keys.TestWallet(r.manifest.Family, rows+4), payees)
-		case "year":
-			r.year(r.payer(rows+7), payees)
 		case "new-command":
 			r.liftRation()
 			r.payroll(", to new accounts", r.payer(rows+5), strangers(rows), keys.FormatAddress)
 		case "new-typescript":
 			r.liftRation()
-			r.inNode("`payMany`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
+			r.inNode("`payPayroll`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
 		default:
 			log.Panicf("there is no way to pay called %q", way)
 		}
@@ -69,15 +71,6 @@ func (r *run) liftRation() {
 	}
 }
 
-// year times a book that has twelve payrolls.
-func (r *run) year(key string, payees []chain.Key) {
-	for month := range 12 {
-		r.payroll(fmt.Sprint(", month ", month+1), key, payees, keys.FormatAddress)
-	}
-	r.time("`wallet pending`, after a year", 1, func(int) { r.kestrel("wallet", "pending", "--key", key) })
-	r.time("`wallet pay`, after a year", 1, func(int) { r.kestrel("wallet", "pay", keys.FormatAddress(payees[0]), "1", "--key", key) })
-}
-
 func (r *run) byCommand(payees []chain.Key) {
 	rows := len(payees)
 	r.payroll("", r.payer(rows), payees, keys.FormatAddress)
@@ -92,36 +85,33 @@ func (r *run) byCommand(payees []chain.Key) {
 	r.time("The first `wallet pay --id` with no date", 1, func(int) { r.kestrel("wallet", "pay", payee, "2", "--id=invoice", key) })
 	r.payroll(", the next month's", r.payer(rows), payees, keys.FormatAddress)
 	r.payroll(", with no checksums", r.payer(rows+1), payees, chain.Key.String)
-	r.payroll(", until committed", r.payer(rows+2), payees, keys.FormatAddress, "--wait=committed")
+}
+
+func wages(payees []chain.Key) client.Payroll {
+	payroll := client.Payroll{Name: "wages"}
+	for _, payee := range payees {
+		payroll.Rows = append(payroll.Rows, tx.Transfer{To: payee, Amount: 10 + rand.Uint64N(90), Reference: tx.ShortReference(rand.Uint64())})
+	}
+	return payroll
 }
 
 func (r *run) inGo(key *keys.Private, payees []chain.Key) {
-	c := r.client(r.nodes()...)
-	payroll := client.Payroll{Name: "wages"}
-	for _, payee := range payees {
-		payroll.Orders = append(payroll.Orders, client.Order{To: payee, Amount: 10 + rand.Uint64N(90), Reference: rand.Uint64()})
-	}
-	r.time("Go: `PayMany`, with a book", 1, func(int) {
-		for _, outcome := range must.Get(must.Get(c.OpenWallet(key, r.path("book"))).PayMany(r.ctx, payroll, client.Final)) {
-			if outcome.State != client.Paid {
-				log.Panicf("a row is %s", outcome.State)
-			}
-		}
-	})
+	c, payroll := r.client(r.nodes()...), wages(payees)
+	r.time("Go: `PayPayroll`", 1, func(int) { must.Get(c.Wallet(key).PayPayroll(r.ctx, payroll)) })
+	r.time("Go: `PayPayroll` again, once it has paid", 1, func(int) { must.Get(c.Wallet(key).PayPayroll(r.ctx, payroll)) })
 	r.time("Go: `Statement`", 1, func(int) {
-		lines := must.Get(c.Statement(r.ctx, key.Public(), 0, math.MaxInt64)).Lines
-		// The payroll's seal has a line too, for its fee.
-		if wages := slices.DeleteFunc(lines, func(l client.Line) bool { return l.Sent == 0 }); len(wages) != len(payees) {
-			log.Panicf("the statement has %d wages, for %d rows", len(wages), len(payees))
+		if lines := must.Get(c.Statement(r.ctx, key.Public(), 0, math.MaxInt64)).Lines; len(lines) != len(payees) {
+			log.Panicf("the statement has %d lines, for %d rows", len(lines), len(payees))
 		}
 	})
 }
 
 func (r *run) inTypeScript(key *keys.Private, payees []chain.Key) {
 	sheet := r.sheet(payees, keys.FormatAddress)
-	r.inNode("`payMany`", key, len(payees), sheet)
-	r.inNode("`payMany` again, once it has paid", key, len(payees), sheet)
+	r.inNode("`payPayroll`", key, len(payees), sheet)
+	r.inNode("`payPayroll` again, once it has paid", key, len(payees), sheet)
 	r.inNode("all pages of `history`", key, len(payees))
+	r.inNode("100 payments, each final before the next", key, 100, "--single")
 }
 
 func (r *run) inNode(name string, key *keys.Private, rows int, sheet ...string) {
@@ -134,7 +124,7 @@ func (r *run) inNode(name string, key *keys.Private, rows int, sheet ...string) 
 }
 
 // payers is how many wallets a run of payrolls needs beside its payees.
-const payers = 8
+const payers = 7
 
 // payer returns the key file of a test wallet.
 func (r *run) payer(wallet int) string {

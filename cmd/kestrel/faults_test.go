@@ -31,10 +31,17 @@ func TestFaultScenarios(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playShipped(t, name)
+			if slices.Contains(slowPaced, name) {
+				playShipped(t, name, "--block-interval", "1s")
+			} else {
+				playShipped(t, name)
+			}
 		})
 	}
 }
+
+// slowPaced keep a block a second, as older chains do. At the default pace each takes up to three cores, and four run at once.
+var slowPaced = []string{"cold-joiners", "crash-mid-rollback", "payout-workers", "registration-flood", "registration-flood-held"}
 
 var upgradeScenarios = []string{"rolling-upgrade", "upgrade-fallback", "upgrade-late-holders"}
 

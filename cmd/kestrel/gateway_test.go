@@ -14,11 +14,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -26,6 +27,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/tx"
 )
 
 func loneValidator(t *testing.T) *devnettest.Net {
@@ -50,39 +52,36 @@ func gateway(t *testing.T, target string, takes func(http.ResponseWriter, *http.
 	return server.URL
 }
 
-func payRows(t *testing.T, ctx context.Context, c *client.Client, payer, rows int, sealed func()) {
-	payroll := client.Payroll{Name: "march", Sending: func([]client.PayrollOutcome) error { sealed(); return nil }}
+func payRows(ctx context.Context, c *client.Client, payer, rows int) error {
+	payroll := client.Payroll{Name: "march"}
 	for i := range uint64(rows) {
-		payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(9).Public(), Amount: 1 + i, Reference: 1 + i})
+		payroll.Rows = append(payroll.Rows, tx.Transfer{To: devnettest.Wallet(9).Public(), Amount: 1, Reference: tx.ShortReference(i)})
 	}
 	ctx, cancel := context.WithTimeout(ctx, 40*time.Second)
 	defer cancel()
-	outcomes, err := must.Get(c.OpenWallet(devnettest.Wallet(payer), t.TempDir())).PayMany(ctx, payroll, client.Committed)
-	if err != nil || len(outcomes) != rows {
-		t.Fatalf("%d of %d rows have outcomes: %v", len(outcomes), rows, err)
+	outcome, err := c.Wallet(devnettest.Wallet(payer)).PayPayroll(ctx, payroll)
+	if err == nil && !slices.Equal(outcome.Paid, slices.Repeat([]bool{true}, rows)) {
+		return fmt.Errorf("the payroll is %s, and not all of its %d rows have paid", outcome.State, rows)
 	}
-	for i, o := range outcomes {
-		if !o.Receipt.Status.Paid() {
-			t.Fatalf("row %d is %s", i, o.Receipt.Status)
-		}
-	}
+	return err
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 	cluster(t)
 	kestrels := loneValidator(t)
-	for payer, refuse := range []func(http.ResponseWriter){
-		func(w http.ResponseWriter) { w.WriteHeader(http.StatusRequestEntityTooLarge) },
-		func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
-	} {
-		limit := []int64{4 << 10, 16 << 10}[payer]
-		payRows(t, kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
+	behind := func(limit int64) *client.Client {
+		return kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
 			if r.ContentLength > limit {
-				refuse(w)
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
 			}
 			return r.ContentLength > limit
-		})), payer, 300, func() {})
+		}))
 	}
+	if err := payRows(kestrels.Context, behind(16<<10), 0, 3000); err == nil || !strings.Contains(err.Error(), "need a limit of 150 KB") {
+		t.Errorf("a limit below one step gives %v", err)
+	}
+	must.Pass(t, payRows(kestrels.Context, behind(150_000), 0, 3000))
+	must.Pass(t, payRows(kestrels.Context, behind(150_000), 1, 1000))
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
@@ -92,20 +91,22 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	// Some gateways refuse with 503, as nginx does by default.
 	for payer, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			var served, refused atomic.Int64
-			limit := rate.NewLimiter(200, 20)
-			payRows(t, kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, _ *http.Request) bool {
-				if limit.Allow() {
-					served.Add(1)
+			// A payroll makes too few calls to meet a usual rate, so the gateway shuts at its third post. A slow machine only lowers the count.
+			var posts, refused atomic.Int64
+			reopens := sync.OnceValue(func() time.Time { return time.Now().Add(2 * time.Second) })
+			must.Pass(t, payRows(kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
+				if r.Method == http.MethodPost {
+					posts.Add(1)
+				}
+				if now := time.Now(); posts.Load() < 3 || now.After(reopens()) {
 					return false
 				}
 				refused.Add(1)
 				w.WriteHeader(status)
 				return true
-			})), payer, 600, func() { kestrels.Hold() }) // or one proof of the final table would end a run after its first burst of calls
-			kestrels.Release()
-			if t.Logf("%d calls were served, and %d refused", served.Load(), refused.Load()); refused.Load() > served.Load()/3 {
-				t.Error("the payroll did not back off")
+			})), payer, 5000))
+			if t.Logf("%d calls were refused", refused.Load()); refused.Load() == 0 || refused.Load() > 40 {
+				t.Error("the payroll met no refusal, or did not back off")
 			}
 		})
 	}

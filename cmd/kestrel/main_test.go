@@ -65,13 +65,13 @@ func needFields(t *testing.T, object any, names string) {
 }
 
 // playShipped runs a file of the scenarios folder, and checks the form of its report.
-func playShipped(t *testing.T, name string) {
+func playShipped(t *testing.T, name string, flags ...string) {
 	file, err := filepath.Abs("../../scenarios/" + name + ".toml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "report.json")
-	t.Log(succeed(t, "scenario", file, "--report", path))
+	t.Log(succeed(t, append([]string{"scenario", file, "--report", path}, flags...)...))
 	report := readJSON(t, path)
 	needFields(t, report, "promises_held validators wallets committed_per_s steady_p99_s final_p99_s resets")
 	for _, reset := range report["resets"].([]any) {

@@ -60,7 +60,7 @@ func TestEventsPassThroughABufferingProxy(t *testing.T) {
 	must.Pass(t, err)
 	defer stream.Body.Close()
 
-	paid, err := net.Client(proxy).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: payee, Amount: 5}, client.Committed)
+	paid, err := net.Client(proxy).Settle(ctx, net.Plain(devnettest.Wallet(0), client.Order{To: payee, Amount: 5}), client.Committed)
 	must.Pass(t, err)
 	arrived := errors.New("arrived")
 	err = api.ReadEvents(stream.Body, func(name string, data []byte) error {

@@ -59,7 +59,7 @@ func TestCommandsAndTheLibraryUseTLSAndAPIKeys(t *testing.T) {
 	}
 	library := must.Get(client.New(client.Config{Genesis: kestrels.Genesis, Anchor: secured.Anchor, Nodes: []string{secured.Node}, RootCAs: secured.Roots}))
 	defer library.Close()
-	payRows(t, kestrels.Context, library, 2, 20, func() {})
+	must.Pass(t, payRows(kestrels.Context, library, 2, 20))
 
 	succeed(t, "apikey", "remove", "shop", "--home", node.Home)
 	if listed := succeed(t, "apikey", "--home", node.Home); strings.Contains(listed, "shop") || !strings.Contains(listed, "ops") {

@@ -115,7 +115,10 @@ func goOnFrom(t *testing.T, homes string) {
 			succeed(t, append([]string{"wallet", "receipt", want.ID.String(), "--wait", "final"}, chainFlags...)...)
 		}
 	}
-	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "50", "--reference", "7", "--key", in("payer.toml")}, chainFlags...)...)
+	payer := append([]string{"--key", in("payer.toml")}, chainFlags...)
+	if out, err := kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Output(); err == nil {
+		t.Errorf("the key has migrated before the chain takes transactions: %s", out)
+	}
 
 	// The release's own examples, unchanged. The exchange goes on from the book and cursors that it had.
 	runTool(t, "go", append([]string{"build", "-o", in("exchange")}, must.Get(filepath.Glob(in("examples/exchange/*.go")))...)...)
@@ -125,14 +128,21 @@ func goOnFrom(t *testing.T, homes string) {
 	must.Pass(t, exchange.Start())
 	t.Cleanup(func() { _ = exchange.Wait() })
 	runTool(t, "node", in("examples/pay.mjs"), urls[0], "1", before.Payee.String(), "25", "7")
-	devnettest.Eventually(t, "the exchange to credit the old deposits and the new one", func() bool {
-		var book struct{ Balances map[uint64]uint64 }
-		text, _ := os.ReadFile(in("book.json"))
-		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+50+25
-	})
+	credits := func(added uint64) {
+		devnettest.Eventually(t, fmt.Sprint("the exchange to credit the old deposits and ", added, " more"), func() bool {
+			var book struct{ Balances map[uint64]uint64 }
+			text, _ := os.ReadFile(in("book.json"))
+			return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+added
+		})
+	}
+	credits(25)
 
 	switchOnNewest(t, in("net"), anchor)
-	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "60", "--key", in("payer.toml")}, chainFlags...)...)
+	devnettest.Eventually(t, "the nodes to take transactions", func() bool { // the first releases' payments had no IDs
+		return kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Run() == nil
+	})
+	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "60", "--reference", "7", "--id", "rent"}, payer...)...)
+	credits(25 + 60)
 	resizeSet(t, in("net"), anchor, urls[0], "3")
 }
 

@@ -52,10 +52,9 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		must.Pass(t, json.NewDecoder(response.Body).Decode(&o))
 		return o
 	}
-	// One wallet pays them all, since a second with the same key could take a rolled-back nonce again.
-	payer := net.Client().Wallet(devnettest.Wallet(0))
+	payer := net.Client()
 	deposit := func(customer uint64, want client.Firmness) client.Outcome {
-		outcome := must.Get(payer.Pay(ctx, client.Order{To: exchange, Amount: 10, Reference: customer}, want))
+		outcome := must.Get(payer.Settle(ctx, net.Plain(devnettest.Wallet(0), client.Order{To: exchange, Amount: 10, Reference: customer}), want))
 		if !outcome.Receipt.Status.Paid() {
 			t.Fatalf("deposit %d is %+v", customer, outcome.Receipt)
 		}

@@ -112,7 +112,8 @@ func TestManyAddressesAreCreditedAndToldThroughRestarts(t *testing.T) {
 	must.Pass(t, net.Start(0))
 	pay(keys.TestWallet("customer", 24_999), shared, 90, 8) // the exchange sweeps it
 	pay(devnettest.Wallet(1), addressOf(25_000), 1, 0)      // a stranger's
-	pay(devnettest.Wallet(1), addressOf(3), 1<<60, 0)       // an overdraft
+	overdraft := net.Plain(devnettest.Wallet(1), client.Order{To: addressOf(3), Amount: 1 << 60})
+	must.Get(c.Settle(net.Context, overdraft, client.Final))
 	pay(devnettest.Wallet(1), addressOf(0), 20, 0)
 	want := map[uint64]uint64{24_999: 100, 7: 5, 0: 20}
 	expect("a credit from a node that had forgotten the list", booked, want)

@@ -80,7 +80,8 @@ func TestCreditsEachFinalDepositOnce(t *testing.T) {
 	honest.CloseClientConnections()
 	net.Hold()
 	pay(1, exchange.Public(), 20, 2, client.Committed)
-	pay(2, exchange.Public(), 1<<60, 3, client.Committed)         // an overdraft
+	overdraft := net.Plain(devnettest.Wallet(2), client.Order{To: exchange.Public(), Amount: 1 << 60, Reference: 3})
+	must.Get(c.Settle(ctx, overdraft, client.Committed))
 	pay(9, exchange.Public(), 5, 4, client.Committed)             // the exchange pays itself
 	pay(9, devnettest.Wallet(0).Public(), 7, 1, client.Committed) // a withdrawal
 	net.Register()

@@ -57,7 +57,7 @@ func TestPagesGrowAgainAfterAnOutage(t *testing.T) {
 	direct := net.Client(net.URLs[0])
 	payer, order := direct.Wallet(devnettest.Wallet(0)), client.Order{To: exchange, Amount: 1, Reference: 7}
 	for range deposits - 1 {
-		must.Pass(t, direct.Send(ctx, must.Get(payer.Sign(ctx, order))))
+		must.Pass(t, direct.Send(ctx, net.Plain(devnettest.Wallet(0), order)))
 	}
 	must.Get(payer.Pay(ctx, order, client.Final))
 	book, node := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange)), net.Client(link.URL)

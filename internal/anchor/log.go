@@ -141,7 +141,7 @@ func (l *Log) checkRun(entries []Entry) error {
 				return fmt.Errorf("entry %d: %w", e.Index, err)
 			}
 		case e.Fact != nil:
-			if err := e.Fact.checkUnderstood(); err != nil {
+			if err := cmp.Or(e.Fact.checkUnderstood(), e.Fact.checkSuspension()); err != nil {
 				return fmt.Errorf("entry %d: %w", e.Index, err)
 			}
 		}
@@ -156,7 +156,7 @@ func (l *Log) fold(entries []Entry) {
 		}
 		switch {
 		case e.Registration != nil:
-			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1, l.Rules().MaxValidators)
+			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1, l.Rules().MaxValidators, l.suspensions)
 		case e.Proof != nil:
 			l.anchored = append(l.anchored, *e.Proof)
 		case e.Epoch != nil:
@@ -286,7 +286,9 @@ func (l *Log) Overdue() uint64 {
 
 // Required counts the registrations that every further anchored block must
 // include: the checkpoint's, or the fork block's until that is anchored.
-func (l *Log) Required() uint64 { return max(l.Checkpoint().Cursor, l.Overdue()) }
+func (l *Log) Required() uint64 {
+	return max(l.Checkpoint().Cursor, l.Overdue(), l.forks[len(l.forks)-1].Block.Cursor)
+}
 
 // NextDeadline returns when the fork will next rise unless a proof comes first, or 0
 // if nothing that is posted could raise it. An overdue registration has done so already.

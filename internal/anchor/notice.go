@@ -63,16 +63,21 @@ func (l *Log) reaches(n *Notice) bool {
 }
 
 // lenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
-// It needs the newest start too, which tells a later restore that no reset which that start lacked can stand.
 func (l *Log) lenFor(block chain.Header) uint64 {
-	least := max(l.Opening(l.Fork()).Index, l.HandedOverAt())
+	least := l.lastTurningPoint()
 	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
 		least = max(least, proof.Index)
 	}
-	if starts := l.Lineage(); len(starts) > 0 {
-		least = max(least, starts[len(starts)-1].Len-1)
-	}
 	return l.LenWith(least, block.Cursor)
+}
+
+// lastTurningPoint is the index of the newest reset, hand-over or start. A start tells a later restore that no reset which it lacked can stand.
+func (l *Log) lastTurningPoint() uint64 {
+	index := max(l.Opening(l.Fork()).Index, l.HandedOverAt())
+	if starts := l.Lineage(); len(starts) > 0 {
+		return max(index, starts[len(starts)-1].Len-1)
+	}
+	return index
 }
 
 // LenWith counts the entries that it takes to hold the one at an index, and so many registrations.

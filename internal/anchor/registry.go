@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"cmp"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 )
@@ -37,8 +38,9 @@ type stakes struct {
 	CursorHash chain.Hash `json:"cursor_hash"`
 	Seed       chain.Hash `json:"seed"`
 	Staked     []staked   `json:"staked"`
-	// Seats is as in the last of those registrations.
-	Seats int `json:"seats,omitempty"`
+	// Seats and Suspended are as the last of those registrations left them.
+	Seats     int         `json:"seats,omitempty"`
+	Suspended Suspensions `json:"suspended,omitempty"`
 }
 
 type staked struct {
@@ -54,6 +56,11 @@ type posted struct {
 	Seed chain.Hash `json:"seed"`
 	// Seats is the largest set from here on. It is 0 until the rules have changed that, so that old summaries keep their bytes.
 	Seats int `json:"seats,omitempty"`
+	// Lists says that it brings a new list of the suspended, which is List.
+	Lists bool        `json:"lists,omitempty"`
+	List  Suspensions `json:"list,omitempty"`
+	// suspended is the list from here on.
+	suspended Suspensions
 	// replaces is the key's record before this one, or 0.
 	replaces int
 }
@@ -82,18 +89,24 @@ func newRegistry(base stakes, since []posted, firstSeats int) registry {
 	return r
 }
 
-// post lets a registration bring a new number of seats, so that a cursor alone still gives the set, and a reset has one fork block.
-func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64, seats int) {
+// post lets a registration bring a new number of seats or list of the suspended, so that a cursor alone still gives the set, and a reset has one fork block.
+func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64, seats int, list Suspensions) {
 	last := r.lastOf(r.Registrations())
 	p := posted{Registration: registration, DueEpoch: dueEpoch, Seed: seed, Seats: last.Seats}
 	if seats != r.SeatsAt(r.Registrations()) {
 		p.Seats, digest = seats, chain.Digest("kestrel/seats/v1", []chain.Hash{digest}, uint64(seats))
+	}
+	if !slices.Equal(list, last.suspended) {
+		p.Lists, p.List, digest = true, list, list.digest(digest)
 	}
 	p.CursorHash = chain.Digest("kestrel/cursor/v1", []chain.Hash{last.CursorHash, digest})
 	r.add(p)
 }
 
 func (r *registry) add(p posted) {
+	if p.suspended = p.List; !p.Lists {
+		p.suspended = r.SuspendedAt(r.Registrations())
+	}
 	p.replaces = r.latest[p.Registration.Key]
 	r.posted = append(r.posted, p)
 	r.latest[p.Registration.Key] = len(r.base.Staked) + len(r.posted)
@@ -166,7 +179,7 @@ func (r *registry) SeatsAt(cursor uint64) int { return cmp.Or(r.lastOf(cursor).S
 
 func (r *registry) lastOf(cursor uint64) posted {
 	if cursor <= r.base.Cursor {
-		return posted{CursorHash: r.base.CursorHash, Seed: r.base.Seed, Seats: r.base.Seats}
+		return posted{CursorHash: r.base.CursorHash, Seed: r.base.Seed, Seats: r.base.Seats, suspended: r.base.Suspended}
 	}
 	return r.posted[cursor-r.base.Cursor-1]
 }
@@ -196,14 +209,14 @@ func (r *registry) SetWith(cursor uint64, seats int) *chain.Set {
 	}
 	found := r.sets[i]
 	if found.set == nil || found.cursor != cursor || found.seats != seats {
-		found = setAt{cursor, seats, r.buildSet(cursor, seats)}
+		found = setAt{cursor, seats, r.buildSet(cursor, seats).Suspending(r.SuspendedAt(cursor).Has)}
 	}
 	copy(r.sets[1:i+1], r.sets[:i])
 	r.sets[0] = found
 	return found.set
 }
 
-// Candidates returns the set after every registration, and then the key that would take a freed seat. It is not cached.
+// Candidates returns all who have a seat after every registration, suspended or not, and then the key that would take a freed seat. It is not cached.
 func (r *registry) Candidates() []chain.Validator {
 	return r.buildSet(r.Registrations(), r.SeatsAt(r.Registrations())+1).Members()
 }
@@ -224,7 +237,7 @@ func (r *registry) stakesAt(cursor uint64) stakes {
 	for _, p := range included {
 		replaced[p.replaces] = true
 	}
-	s := stakes{Cursor: cursor, CursorHash: last.CursorHash, Seed: last.Seed, Seats: last.Seats}
+	s := stakes{Cursor: cursor, CursorHash: last.CursorHash, Seed: last.Seed, Seats: last.Seats, Suspended: last.suspended}
 	for i, v := range r.base.Staked {
 		if !replaced[1+i] {
 			s.Staked = append(s.Staked, v)

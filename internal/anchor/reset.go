@@ -24,14 +24,16 @@ func (l *Log) RequiredNext() uint64 {
 // opensFork judges the next entry. An epoch raises the fork only when a registration newly becomes
 // overdue, so a fork block that is slow to be signed keeps its terms.
 func (l *Log) opensFork(e *Entry) bool {
-	return e.Renewal || (e.Epoch != nil && l.RequiredNext() > l.Required())
+	return e.Renewal || e.IsRescue() || (e.Epoch != nil && l.RequiredNext() > l.Required())
 }
 
-// nextForkBlock applies the registrations that are overdue after the next entry, and no others.
+// nextForkBlock applies the registrations that are overdue after the next entry, and no others unless that is a rescue.
 func (l *Log) nextForkBlock(e *Entry) chain.Header {
 	cursor := l.Required()
 	if e.Epoch != nil {
 		cursor = l.RequiredNext()
+	} else if e.IsRescue() {
+		cursor = l.Registrations()
 	}
 	block := l.child(l.Checkpoint(), cursor, cursor)
 	block.Fork, block.Carrying = l.Fork()+1, true

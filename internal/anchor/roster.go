@@ -23,6 +23,8 @@ type roster struct {
 	handovers []loggedHandover
 	escrow    Escrow
 	refusals  Refusals
+	// suspensions are those of the newest fact, which the next registration brings.
+	suspensions Suspensions
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -59,7 +61,7 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 		r.refusals.Newest = slices.Clip(r.refusals.Newest)
 	}
 	for _, f := range lists.Facts {
-		r.facts.keep(f)
+		r.keep(f)
 	}
 	for _, listed := range lists.Records {
 		r.records[listed.Key] = listed.Record
@@ -82,7 +84,7 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 	case e.Handover() != nil:
 		r.handovers = append(slices.Clip(r.handovers), loggedHandover{*e.Handover(), e.Index})
 	case e.Fact != nil:
-		r.facts.keep(*e.Fact)
+		r.keep(*e.Fact)
 	case e.Token != nil:
 		r.lineage = append(r.lineage, Prefix{e.Index + 1, e.Hash(g.ChainID())})
 		if !slices.Contains(r.tokens, *e.Token) {
@@ -103,6 +105,12 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 		for _, founder := range g.Validators {
 			r.unstarted[founder.Key] = true
 		}
+	}
+}
+
+func (r *roster) keep(f Fact) {
+	if r.facts.keep(f); f.Kind == SuspendedKind {
+		r.suspensions, _ = f.suspensions() // readers have refused a malformed one
 	}
 }
 

@@ -89,7 +89,7 @@ func (s *Summary) unfold() (f fold, err error) {
 		}
 	}
 	for _, fact := range f.Facts {
-		if err := fact.checkUnderstood(); err != nil {
+		if err := cmp.Or(fact.checkUnderstood(), fact.checkSuspension()); err != nil {
 			return f, err
 		}
 	}

@@ -120,12 +120,17 @@ func TestAStatementAddsUp(t *testing.T) {
 	}
 	pay(alice, bob.Public(), 1000)
 	second := pay(bob, alice.Public(), 300)
-	pay(bob, alice.Public(), 5000)
+	plain := func(from *keys.Private, id int, to chain.Key, amount uint64) *chain.Payment {
+		p := chain.Order{Payer: from.Public(), ID: strconv.Itoa(id)}.Pay(to, amount, 0, uint64(second.Unix()))
+		p.Sign(net.Genesis.ChainID(), from)
+		return &p
+	}
+	must.Get(c.Settle(net.Context, plain(bob, 0, alice.Public(), 5000), client.Final))
 	fourth := pay(bob, bob.Public(), 10)
 	wallet := c.Wallet(alice)
 	var last *chain.Payment
-	for range 120 { // more than a page
-		last = must.Get(wallet.Sign(net.Context, client.Order{To: bob.Public(), Amount: 1}))
+	for id := range 120 { // more than a page
+		last = plain(alice, id, bob.Public(), 1)
 		must.Pass(t, c.Send(net.Context, last))
 	}
 	must.Get(c.Settle(net.Context, last, client.Final))
@@ -177,7 +182,9 @@ func TestPrunedHistoryIsNeverTakenForNone(t *testing.T) {
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 }})
 	s, bob := shell{t, t.TempDir(), net.Dir}, keys.Generate().Public()
 	c := net.Client()
-	must.Pass(t, c.Send(net.Context, must.Get(c.Wallet(devnettest.Wallet(0)).Sign(net.Context, client.Order{To: bob, Amount: 5}))))
+	payment := chain.Payment{To: bob, Amount: 5, Reference: 8, Expires: uint64(time.Now().Add(time.Hour).Unix())}
+	payment.Sign(net.Genesis.ChainID(), devnettest.Wallet(0))
+	must.Pass(t, c.Send(net.Context, &payment))
 	devnettest.Eventually(t, "the payment made and pruned", func() bool {
 		return must.Get(c.Account(net.Context, bob)).Final.Balance == 5 && len(must.Get(c.History(net.Context, client.Query{Account: bob})).Outcomes) == 0
 	})

@@ -18,7 +18,7 @@ type devnetCommand struct {
 	Signers       bool          `help:"Keep each node's key in a signer of its own."`
 	Wallets       int           `default:"1000" help:"Funded test wallets."`
 	Epoch         time.Duration `default:"10s" help:"The anchor's epoch."`
-	BlockInterval time.Duration `default:"1s" help:"The least time between fresh blocks."`
+	BlockInterval time.Duration `default:"${block_interval}" help:"The least time between fresh blocks."`
 }
 
 func (c *devnetCommand) Run(ctx context.Context) error {

@@ -92,7 +92,7 @@ type launchAssemble struct {
 
 	Fee           uint64        `group:"Rules" default:"1" help:"What each payment pays to the fee account."`
 	Epoch         time.Duration `group:"Rules" default:"10m" help:"The anchor's epoch."`
-	BlockInterval time.Duration `group:"Rules" default:"1s" help:"The least time between fresh blocks."`
+	BlockInterval time.Duration `group:"Rules" default:"${block_interval}" help:"The least time between fresh blocks."`
 	MaxBatch      int           `group:"Rules" default:"524288" help:"The most payments in one batch."`
 	OrderTable    int           `group:"Rules" help:"How many orders the ledger remembers (default: 16777216). Wallets from before orders can't read a genesis that sets it."`
 	MaxValidators int           `group:"Rules" default:"150" help:"The largest set."`
@@ -204,7 +204,7 @@ func printTerms(b *launch.Bundle) {
 	g, set := b.Genesis, b.Genesis.Set()
 	fmt.Printf("Chain:      %q, from %s\n", g.Name, time.UnixMilli(int64(g.Time)).UTC().Format(time.RFC3339))
 	fmt.Printf("Anchor:     %s at %s, with an epoch of %s\n", g.Anchor, b.AnchorURL, g.Epoch)
-	fmt.Printf("Blocks:     every %s, with up to %s payments\n", g.BlockInterval, number(g.MaxBatch))
+	fmt.Printf("Blocks:     at least %s apart, with up to %s payments\n", g.BlockInterval, number(g.MaxBatch))
 	fmt.Printf("Fee:        %s, to %s\n", number(g.Fee), keys.FormatAddress(g.FeeAccount))
 	fmt.Printf("Balances:   %s in %s accounts\n", number(b.Supply), number(b.Accounts))
 	fmt.Printf("Validators: %d, of at most %d\n", set.Len(), g.MaxValidators)

@@ -5,13 +5,13 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 const maxPayrollBytes = 64 << 20
@@ -24,18 +24,18 @@ var payrollColumns = []sheet.Column{
 
 var likeReference = regexp.MustCompile(`(?i)(\b|[^p])reference|(\b|_)ref(s|no|id)?(\b|_)`)
 
-// A payrollFile is a sheet of orders.
+// A payrollFile is a sheet of transfers.
 type payrollFile struct {
-	orders []client.Order
-	// lines has each order's line, skipped the lines with no order, and unclear what has two readings.
+	rows []tx.Transfer
+	// lines has each row's line, skipped the lines with no row, and unclear what has two readings.
 	lines            []int
 	skipped, unclear []sheet.Note
 	// unchecked has the first line of each payee that is written with no checksum.
 	unchecked map[chain.Key]int
 }
 
-// readPayroll returns a file's orders, or else all that is wrong with it.
-func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
+// readPayroll returns a file's rows, or else all that is wrong with it.
+func readPayroll(path string) (*payrollFile, error) {
 	table, err := sheet.ReadFile(path, maxPayrollBytes, payrollColumns...)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 			return nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
 	}
-	f.orders = slices.Repeat([]client.Order{{Expiry: expiry}}, len(rows))
+	f.rows = make([]tx.Transfer, len(rows))
 	payees := f.parse(rows, failures)
 	var problems sheet.Problems
 	for i, err := range keys.CheckPayees(payees) {
@@ -65,24 +65,24 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	}
 	if err := problems.Err(path); err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %w", err)
-	} else if len(f.orders) == 0 {
+	} else if len(f.rows) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
 	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.totals(rows), f.lostReferences(table), otherPayees(table))
 	return f, nil
 }
 
-// parse fills in the order or the failure of each row that has not failed yet, and returns the payees.
+// parse fills in the transfer or the failure of each row that has not failed yet, and returns the payees.
 func (f *payrollFile) parse(rows []sheet.Row, failures []error) []chain.Key {
 	payees, unchecked := make([]chain.Key, len(rows)), make([]bool, len(rows))
 	cores.Split(len(rows), func(from, to int) {
 		for i := from; i < to; i++ {
 			if failures[i] != nil {
 				continue
-			} else if err := parseOrder(rows[i].Cells, &f.orders[i]); err != nil {
+			} else if err := parseRow(rows[i].Cells, &f.rows[i]); err != nil {
 				failures[i] = fmt.Errorf("line %d: %w", rows[i].Line, err)
 			}
-			payees[i] = f.orders[i].To
+			payees[i] = f.rows[i].To
 			unchecked[i] = !keys.HasChecksum(rows[i].Cells[0], payees[i])
 		}
 	})
@@ -94,19 +94,19 @@ func (f *payrollFile) parse(rows []sheet.Row, failures []error) []chain.Key {
 	return payees
 }
 
-// isReport knows the header of writeOutcomes.
+// isReport knows the header of writeReport, and the longer one of earlier releases.
 func isReport(table *sheet.Table) bool {
-	return !slices.ContainsFunc([]string{"status", "payroll", "paid", "order"}, func(name string) bool { return !slices.Contains(table.Ignored, name) })
+	return !slices.ContainsFunc([]string{"status", "payroll", "paid"}, func(name string) bool { return !slices.Contains(table.Ignored, name) })
 }
 
 // totals doubts each row that is labelled as a total, or that equals the sum of the others.
 func (f *payrollFile) totals(rows []sheet.Row) (doubts []sheet.Note) {
-	sum, least := uint64(0), f.orders[0].Amount
-	for i := range f.orders {
-		sum, least = sum+f.orders[i].Amount, min(least, f.orders[i].Amount)
+	sum, least := uint64(0), f.rows[0].Amount
+	for i := range f.rows {
+		sum, least = sum+f.rows[i].Amount, min(least, f.rows[i].Amount)
 	}
 	for i, row := range rows {
-		amount := f.orders[i].Amount
+		amount := f.rows[i].Amount
 		// Two equal wages, or 100, 200 and 300, add up by chance.
 		byChance := amount == 0 || len(rows) < 3 || (len(rows) == 3 && (amount == 2*least || amount == 3*least))
 		if row.SaysTotal || (amount == sum-amount && (row.MentionsTotal || !byChance)) {
@@ -119,7 +119,7 @@ func (f *payrollFile) totals(rows []sheet.Row) (doubts []sheet.Note) {
 // lostReferences doubts a file whose references seem to be under another name. An exchange credits nobody without them.
 func (f *payrollFile) lostReferences(table *sheet.Table) []sheet.Note {
 	i := slices.IndexFunc(table.Ignored, likeReference.MatchString)
-	if i < 0 || slices.ContainsFunc(f.orders, func(o client.Order) bool { return o.Reference != 0 }) {
+	if i < 0 || slices.ContainsFunc(f.rows, func(row tx.Transfer) bool { return row.Reference != tx.Reference{} }) {
 		return nil
 	}
 	text := fmt.Sprintf(`the column %.40q is ignored, so no payment has a reference; to send them, name it "reference"`, table.Ignored[i])
@@ -135,31 +135,47 @@ func otherPayees(table *sheet.Table) []sheet.Note {
 	return []sheet.Note{{Line: table.HeaderLine, Text: text}}
 }
 
+// duplicates returns the rows that equal another, if only by having no reference. It spares one of each debt, whatever the rows' sequence.
+func (f *payrollFile) duplicates() (rows []int) {
+	seen, referenced := make(map[tx.Transfer]bool, len(f.rows)), map[tx.Transfer]bool{}
+	for _, row := range f.rows {
+		if row.Reference != (tx.Reference{}) {
+			referenced[tx.Transfer{To: row.To, Amount: row.Amount}] = true
+		}
+	}
+	for i, row := range f.rows {
+		if seen[row] || referenced[row] {
+			rows = append(rows, i)
+		}
+		seen[row] = true
+	}
+	return rows
+}
+
 // leaveOut skips some rows, which are given in order.
 func (f *payrollFile) leaveOut(rows []int, why string) {
-	orders, lines := f.orders, f.lines
-	f.orders, f.lines = nil, nil
+	all, lines := f.rows, f.lines
+	f.rows, f.lines = nil, nil
 	for i, line := range lines {
 		if _, left := slices.BinarySearch(rows, i); left {
 			f.skipped = append(f.skipped, sheet.Note{Line: line, Text: why})
 		} else {
-			f.orders, f.lines = append(f.orders, orders[i]), append(f.lines, line)
+			f.rows, f.lines = append(f.rows, all[i]), append(f.lines, line)
 		}
 	}
 }
 
-func parseOrder(cells []string, order *client.Order) (err error) {
-	order.To, err = keys.ReadAddress(cells[0])
+func parseRow(cells []string, row *tx.Transfer) (err error) {
+	row.To, err = keys.ReadAddress(cells[0])
 	if err != nil {
 		return fmt.Errorf("to: %.20q: %w", cells[0], err)
 	}
-	order.Amount, err = sheet.Number(cells[1])
+	row.Amount, err = sheet.Number(cells[1])
 	if err != nil {
 		return fmt.Errorf("amount: %w", err)
 	}
 	if cells[2] != "" {
-		order.Reference, err = sheet.Number(cells[2])
-		if err != nil {
+		if err := (*reference)(&row.Reference).read(cells[2], sheet.Number); err != nil {
 			return fmt.Errorf("reference: %w", err)
 		}
 	}

@@ -21,7 +21,7 @@ func TestASheetWithTwoColumnsOfAddressesMustSayWhichIsPaid(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "payroll.csv")
 		must.Pass(t, os.WriteFile(path, []byte(header+row), 0o600))
 		got := "read"
-		if file, err := readPayroll(path, 0); err != nil && strings.Contains(err.Error(), "either could be meant") {
+		if file, err := readPayroll(path); err != nil && strings.Contains(err.Error(), "either could be meant") {
 			got = "refused"
 		} else if err != nil {
 			t.Fatal(err)
@@ -38,7 +38,7 @@ func TestASheetWithTwoColumnsOfAddressesMustSayWhichIsPaid(t *testing.T) {
 func readSheet(t *testing.T, text string) (*payrollFile, error) {
 	path := filepath.Join(t.TempDir(), "payroll.csv")
 	must.Pass(t, os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", keys.Generate().Public().String())), 0o600))
-	return readPayroll(path, 0)
+	return readPayroll(path)
 }
 
 func TestARowThatMayBeATotalIsDoubted(t *testing.T) {
@@ -61,8 +61,10 @@ func TestARowThatMayBeATotalIsDoubted(t *testing.T) {
 
 func TestAReportOfOutcomesIsNoPayroll(t *testing.T) {
 	var report strings.Builder
-	must.Pass(t, writeOutcomes(&report, "january", must.Get(readSheet(t, "to,amount\n@,5\n")), make([]client.PayrollOutcome, 1), true))
-	if _, err := readSheet(t, report.String()); err == nil || !strings.Contains(err.Error(), "report") {
-		t.Errorf("reading it gave %v", err)
+	must.Pass(t, must.Get(readSheet(t, "to,amount\n@,5\n")).writeReport(&report, []bool{false}, client.PayrollOutcome{Name: "january", Paid: []bool{false}}))
+	for _, text := range []string{report.String(), "line,to,amount,reference,status,reason,nonce,id,payroll,paid,order\n2,@,5,0,open,,,,january,,\n"} {
+		if _, err := readSheet(t, text); err == nil || !strings.Contains(err.Error(), "report") {
+			t.Errorf("reading %q gave %v", text, err)
+		}
 	}
 }

@@ -52,7 +52,7 @@ func seatNotice(ctx context.Context, h *home.Node, client *remote.Client, stake 
 		return ""
 	}
 	own := h.Key.Public()
-	others := slices.DeleteFunc(slices.Clone(before.Members()), func(v chain.Validator) bool { return v.Key == own })
+	others := slices.DeleteFunc(slices.Clone(before.Voters()), func(v chain.Validator) bool { return v.Key == own })
 	after := chain.NewSet(append(slices.Clone(others), chain.Validator{Key: own, Stake: stake}), seats)
 	if !after.Has(own) {
 		return fmt.Sprintf("WARNING: The set is full, and a stake of %d is too small for a seat. The key waits in line.\n", stake)
@@ -101,7 +101,7 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 func heardByAnchor(ctx context.Context, client *remote.Client, token string, own chain.Key) (candidates []replica.Candidate, _ error) {
 	heard, err := client.Candidates(ctx, token)
 	for _, v := range heard {
-		candidates = append(candidates, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able || v.Key == own})
+		candidates = append(candidates, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able || v.Key == own, Listing: v.Listing})
 	}
 	return candidates, err
 }
@@ -111,11 +111,11 @@ func asTheAnchorHasThem(seen []replica.Candidate, set *chain.Set, seats int) (ca
 	able := map[chain.Key]bool{}
 	for _, c := range seen {
 		able[c.Key] = c.Able
-		if !c.Seated && !set.Has(c.Key) && set.Len() == seats {
+		if !set.Has(c.Key) && ((c.Suspended != "" && set.Has(chain.Keyless)) || (!c.Seated && (set.Len() == seats || set.Has(chain.Keyless)))) {
 			candidates = append(candidates, c)
 		}
 	}
-	for _, v := range set.Members() {
+	for _, v := range set.Voters() {
 		candidates = append(candidates, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: true, Able: able[v.Key] || seen == nil})
 	}
 	return candidates
@@ -139,19 +139,22 @@ func (c stakeChange) sets(candidates []replica.Candidate) (before, after *chain.
 	for _, candidate := range candidates {
 		all = append(all, chain.Validator{Key: candidate.Key, Stake: candidate.Stake})
 	}
-	before = chain.NewSet(all, c.seats)
+	suspended := func(key chain.Key) bool {
+		return slices.ContainsFunc(candidates, func(c replica.Candidate) bool { return c.Key == key && c.Suspended != "" })
+	}
+	before = chain.NewSet(all, c.seats).Suspending(suspended)
 	others := slices.DeleteFunc(all, func(v chain.Validator) bool { return v.Key == c.key })
-	return before, chain.NewSet(append(others, chain.Validator{Key: c.key, Stake: c.stake}), c.seats)
+	return before, chain.NewSet(append(others, chain.Validator{Key: c.key, Stake: c.stake}), c.seats).Suspending(suspended)
 }
 
 // checkPower refuses a change after which a validator could newly stop the chain alone. A set that
 // is too small to avoid that may still grow, as long as no such validator outweighs the largest before.
 func (c stakeChange) checkPower(candidates []replica.Candidate) error {
 	before, after := c.sets(candidates)
-	largest := float64(before.At(0).Stake) / float64(before.Total())
-	for _, v := range after.Members() {
+	largest := float64(before.Voters()[0].Stake) / float64(before.Total())
+	for _, v := range after.Voters() {
 		was := before.StakeOf(func(key chain.Key) bool { return key == v.Key })
-		if !after.IsQuorum(after.Total()-v.Stake) && before.IsQuorum(before.Total()-was) && float64(v.Stake)/float64(after.Total()) > largest {
+		if !after.IsQuorum(after.Voting()-v.Stake) && before.IsQuorum(before.Voting()-was) && float64(v.Stake)/float64(after.Total()) > largest {
 			return fmt.Errorf("validator %.12s would hold %d of a stake of %d, and so could stop the chain alone", v.Key, v.Stake, after.Total())
 		}
 	}

@@ -61,7 +61,7 @@ func checkHeard(key chain.Key, heard []remote.Candidate) error {
 	var mayVote, canVote []replica.Candidate
 	for _, v := range heard {
 		mayVote = append(mayVote, replica.Candidate{Key: v.Key, Able: v.Up || isUp})
-		canVote = append(canVote, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able})
+		canVote = append(canVote, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able, Listing: v.Listing})
 	}
 	return removalOf(key, canVote).checkQuorum(mayVote, canVote)
 }

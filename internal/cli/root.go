@@ -16,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/base/numberflag"
 )
@@ -62,7 +63,7 @@ func Main(args []string) int {
 		return Main(slices.Concat(args[:at], args[at+1:], []string{"--help"}))
 	}
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n", err)
+		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n%s", err, adviseOnRemoved(args))
 		return 2
 	}
 	if err := command.Run(); err != nil {
@@ -83,6 +84,7 @@ func Main(args []string) int {
 
 func newParser(ctx context.Context, commands *root) *kong.Kong {
 	return kong.Must(commands, append(numberflag.KongOptions(),
+		kong.Vars{"block_interval": chain.DefaultBlockInterval.String()},
 		kong.Name("kestrel"),
 		kong.Description("The validator cluster behind the Harbor payments rollup."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),

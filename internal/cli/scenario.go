@@ -23,12 +23,19 @@ type scenarioCommand struct {
 	Dir           string `type:"path" placeholder:"DIR" help:"Where the nodes' data lives during the run, if not the temporary folder."`
 	Logs          string `type:"path" placeholder:"DIR" help:"Keep the processes' logs and the clients' record in this folder."`
 	Seed          uint64 `placeholder:"N" help:"Repeat the keys, traffic and random faults of an earlier run."`
+
+	BlockInterval *time.Duration `help:"Play at this pace, in place of the file's."`
 }
 
 func (c *scenarioCommand) Run(ctx context.Context) error {
 	s, err := scenario.Read(c.File)
 	if err != nil {
 		return err
+	}
+	if c.BlockInterval != nil {
+		if err := s.SetPace(*c.BlockInterval); err != nil {
+			return err
+		}
 	}
 	// Made first, so that a bad path costs no run and an old report can't pass for this one.
 	reportFile, err := os.Create(cmp.Or(c.Report, os.DevNull))

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/follow"
 )
 
@@ -138,12 +139,15 @@ func addVoting(rows table, set *httpapi.Validators) {
 	for _, v := range set.Validators {
 		if !v.Voting && v.OutOfSight {
 			unseen += v.Stake
-		} else if !v.Voting {
+		} else if !v.Voting && !v.Keyless {
 			missing = append(missing, v)
 		}
 	}
 	if unseen > 0 {
 		rows.add("hidden", fmt.Sprintf("stake %s; ask a validator whether it votes too, since this node can't see that", number(unseen)))
+	}
+	if suspended := slices.DeleteFunc(slices.Clone(set.Candidates), func(c replica.Candidate) bool { return c.Suspended == "" }); len(suspended) > 0 {
+		rows.add("suspended", count(uint64(len(suspended)), "validator")+"; a quarter of their stake counts in that total")
 	}
 	label := "not voting"
 	for _, v := range missing[:min(namedMost, len(missing))] {

@@ -33,13 +33,13 @@ type testnetCommand struct {
 	Wallets       int           `group:"Genesis" default:"1000" help:"Funded test wallets. Anyone can derive their keys."`
 	Family        string        `group:"Genesis" default:"devnet" help:"Wallet i has the seed SHA-256(kestrel/FAMILY/i)."`
 	Epoch         time.Duration `group:"Genesis" default:"10s" help:"The anchor's epoch."`
-	BlockInterval time.Duration `group:"Genesis" default:"1s" help:"The least time between fresh blocks."`
+	BlockInterval time.Duration `group:"Genesis" default:"${block_interval}" help:"The least time between fresh blocks."`
 	MaxBatch      int           `group:"Genesis" default:"524288" help:"The most payments in one batch."`
 	OrderTable    int           `group:"Genesis" help:"How many orders the ledger remembers (default: 16777216)."`
 	MaxValidators int           `group:"Genesis" help:"The largest set. The default is 150, or the number of validators if that is more."`
 
 	Relay         bool   `group:"Nodes" default:"true" negatable:"" help:"Pass the anchor's log between peers."`
-	SnapshotEvery int64  `group:"Nodes" placeholder:"N" help:"Batches between snapshots."`
+	SnapshotEvery int64  `group:"Nodes" placeholder:"N" help:"Seconds between snapshots."`
 	Accounts      string `group:"Nodes" type:"path" placeholder:"FILE" help:"Keep the opening balances in this file, outside the homes, and reuse it if it exists."`
 
 	Seed string   `group:"Without copying" help:"Derive all keys from this secret, so that the same flags make the same chain on every machine."`

@@ -14,12 +14,15 @@ type walletCommand struct {
 	New        walletNewCommand        `cmd:"" help:"Make a key file."`
 	Address    walletAddressCommand    `cmd:"" help:"Print a key file's address."`
 	Passphrase walletPassphraseCommand `cmd:"" help:"Set, change or remove a key file's passphrase."`
+	ID         walletIDCommand         `cmd:"" name:"id" help:"Print an ID for a new order. Store it with the debt, and repeats pay once."`
 	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
 	Withdraw   walletWithdrawCommand   `cmd:"" help:"Take money out of the chain, and have the anchor pay it once that is final."`
 	Claim      walletClaimCommand      `cmd:"" help:"Have the anchor pay out the final withdrawals to an address. It needs no key."`
-	Pending    walletPendingCommand    `cmd:"" help:"List the orders that are not yet paid for good, dropped or cancelled."`
+	Show       walletShowCommand       `cmd:"" help:"Show what has become of an order or a payroll."`
+	Pending    walletPendingCommand    `cmd:"" help:"List the orders whose outcome no command has printed, and the open payrolls."`
 	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
-	Waive      walletWaiveCommand      `cmd:"" help:"Stop refusing orders for past payments that no node shows, or that were made by nonce. An order that one of them paid can then pay again."`
+	Rest       walletRestCommand       `cmd:"" help:"Correct a payroll: cancel it, and pay the rows of a new sheet that have not paid."`
+	Migrate    walletMigrateCommand    `cmd:"" help:"Move a key on from an earlier release, so that none of its old debts pays again."`
 	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
 	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
 	History    walletHistoryCommand    `cmd:"" help:"List the payments to and from an account, newest first."`

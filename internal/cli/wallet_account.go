@@ -30,20 +30,40 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		reserved, err := reservedBy(ctx, nodes, address, account.Final)
+		if err != nil {
+			return err
+		}
 		if c.JSON {
-			return printJSON(account)
+			return printJSON(struct {
+				client.Account
+				Reserved uint64 `json:"reserved,string,omitempty"`
+			}{account, reserved})
 		}
 		rows := newTable()
 		rows.add("account", address)
 		rows.add(statusWords[chain.StatusFinal].label, number(account.Final.Balance))
 		rows.add(statusWords[chain.StatusCommitted].label, number(account.Committed.Balance))
-		if account.Committed.Converted() {
-			rows.add("payments sent", account.Committed.Sent())
-		} else {
+		if reserved > 0 {
+			rows.add("reserved", number(reserved))
+		}
+		if !account.Committed.Converted() {
 			rows.add("next nonce", account.Committed.Nonce)
 		}
 		return rows.Flush()
 	})
+}
+
+// reservedBy returns what an account's open payrolls and grants hold besides its final balance.
+func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, final chain.Account) (uint64, error) {
+	if !final.NoPlain() {
+		return 0, nil
+	}
+	view, err := nodes.Records(ctx, address)
+	if err != nil {
+		return 0, err
+	}
+	return view.Reserved()
 }
 
 type walletHistoryCommand struct {
@@ -135,7 +155,7 @@ func printHistory(address chain.Key, page client.Page, whole bool) error {
 	for _, outcome := range outcomes {
 		p := outcome.Payment
 		amount, other := historyCells(address, outcome)
-		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
+		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, reference(transferOf(p).Reference), clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
 	if len(outcomes) == 0 && page.More {
 		fmt.Println("This page has only payments to the account that never paid, which are left out.")
@@ -169,7 +189,7 @@ func historyCells(address chain.Key, outcome client.Outcome) (amount, other stri
 		sign, other = "", "itself: stops a payroll"
 	case p.Kind() == chain.KindVoid:
 		sign, other = "", "itself: cancels an order"
-	case p.Kind() == chain.KindDeposit && p.To == address:
+	case p.Kind() == chain.KindDeposit && !p.IsTransfer() && p.To == address:
 		sign, other = "+", "the anchor: a deposit"
 	case p.Kind() == chain.KindClaim && p.From == address:
 		other = "the anchor: a claim"

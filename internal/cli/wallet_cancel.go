@@ -5,20 +5,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"harbor.example/kestrel/client"
 )
 
 type walletCancelCommand struct {
-	Orders    []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name      string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
-	Placed    *moment  `placeholder:"TIME" help:"The date that they were given with --placed. The book then need not know them."`
-	Elsewhere bool     `help:"They have no date, and were given to another device, so the book need not know them."`
-	bookFlags
+	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
+	Name   string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
+	Placed *moment  `placeholder:"TIME" help:"The date that they were given with --placed, if that was on another device."`
+	payerFlags
+}
+
+// A cancel is one order's or payroll's.
+type cancel struct {
+	*note
+	isPayroll bool
+	state     client.State
+	paidRows  int
+	err       error
 }
 
 // cancelTally sums up a cancel. Open orders may still pay.
@@ -27,131 +32,104 @@ type cancelTally struct {
 	Paid      int                     `json:"paid"`
 	Open      int                     `json:"open"`
 	Orders    map[string]client.State `json:"orders"`
+	// PaidRows adds up those of each shownOrder.
+	PaidRows int `json:"paid_rows,omitempty"`
 }
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
 	if len(c.Orders) == 0 && c.Name == "" {
 		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
 	}
-	for i := range c.Orders { // no release of the command has signed padding, so there is none to void
-		c.Orders[i] = strings.TrimSpace(c.Orders[i])
-	}
-	c.dated = c.Placed != nil
-	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
-		placed, err := c.payrollDate(ctx, wallet)
-		if err != nil {
-			return err
+	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
+		ids := slices.Clone(c.Orders)
+		if c.Name != "" {
+			ids = append(ids, c.Name)
 		}
-		var singles, rows []client.Outcome
-		var cancels errgroup.Group // each is racing its payments
-		cancels.Go(func() (err error) {
-			singles, err = c.cancelOrders(ctx, wallet)
-			return err
-		})
-		cancels.Go(func() (err error) {
-			if c.Name != "" {
-				rows, err = wallet.CancelPayroll(ctx, c.Name, placed)
+		cancels := make([]cancel, len(ids))
+		for i, id := range ids {
+			n, err := c.find(ctx, p, id, i == len(c.Orders))
+			if err != nil {
+				return fmt.Errorf("nothing was cancelled: %w", err)
 			}
-			return err
-		})
-		err = cancels.Wait()
-		if errors.Is(err, client.ErrKeyReused) {
-			err = fmt.Errorf("%w\nTo cancel another of that name, add --record with a new folder", err)
+			cancels[i] = cancel{note: n, isPayroll: i == len(c.Orders) || n.Rows != nil}
 		}
-		if errors.Is(err, client.ErrNoOrder) {
-			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
+		var racing sync.WaitGroup
+		for i := range cancels {
+			racing.Go(func() { cancels[i].run(ctx, p) })
 		}
-		if errors.Is(err, client.ErrHeld) {
-			return fmt.Errorf("%w\nIt can pay no more, but it may have paid before. 'kestrel wallet history' shows the key's payments", err)
-		}
-		if singles == nil && rows == nil {
-			return err
-		}
-		return c.report(singles, rows, err)
+		racing.Wait()
+		return c.report(p, cancels)
 	})
 }
 
-// payrollDate takes the book's, unless a flag gives one. It refuses a slip in a name, which would stop nothing and seem to have worked.
-func (c *walletCancelCommand) payrollDate(ctx context.Context, wallet *client.Wallet) (placed time.Time, err error) {
-	if c.Name == "" || c.Placed != nil || c.Elsewhere {
-		return given(c.Placed).Time, nil
+// find refuses an ID that may be mistyped, since its cancel would stop nothing and seem to have worked. One that a wallet made has a checksum.
+func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isPayroll bool) (*note, error) {
+	n, noted, err := p.noteOf(id, c.Placed)
+	if err != nil || noted || c.NoRecord || (c.Placed != nil && !isPayroll) || !client.DateOfID(id).IsZero() {
+		return n, err
 	}
-	rows, err := wallet.Rows(ctx, c.Name)
-	if err == nil && rows == nil {
-		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --elsewhere", c.Name)
-	} else if err == nil && rows[0].Placed != 0 {
-		placed = time.Unix(int64(rows[0].Placed), 0)
+	outcome, err := p.nodes.Show(ctx, p.Address(), client.Order{Key: id})
+	if err == nil && outcome.State == client.Unpaid {
+		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --no-record", n.ID)
 	}
-	return placed, err
+	return n, err
 }
 
-func (c *walletCancelCommand) cancelOrders(ctx context.Context, wallet *client.Wallet) ([]client.Outcome, error) {
-	if len(c.Orders) == 0 {
-		return nil, nil
-	} else if c.Placed == nil && !c.Elsewhere {
-		return wallet.Cancel(ctx, c.Orders...)
+func (c *cancel) run(ctx context.Context, p *payer) {
+	if c.isPayroll {
+		outcome, err := p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
+		c.state, c.err = outcome.State, err
+	} else {
+		outcome, err := p.CancelOrder(ctx, client.Order{Key: c.ID, Placed: c.Placed})
+		c.state, c.err = outcome.State, err
 	}
-	outcomes := make([]client.Outcome, len(c.Orders))
-	var cancels errgroup.Group
-	for i, id := range c.Orders {
-		cancels.Go(func() (err error) {
-			outcomes[i], err = wallet.CancelOrder(ctx, client.Order{Key: id, Placed: given(c.Placed).Time})
-			return err
-		})
+	if c.err == nil {
+		c.paidRows, c.err = p.rowsBeforeCancel(ctx, c.note, c.state)
 	}
-	err := cancels.Wait()
-	return slices.DeleteFunc(outcomes, func(o client.Outcome) bool { return o.Key == "" }), err
+	if errors.Is(c.err, client.ErrKeyReused) {
+		c.state = refused
+	} else if c.err != nil {
+		c.state = unseen
+	}
 }
 
-func (c *walletCancelCommand) report(singles, rows []client.Outcome, err error) error {
-	t := cancelTally{Orders: map[string]client.State{}}
-	for _, o := range slices.Concat(singles, rows) {
-		if t.Orders[o.Key] = o.State; o.PaidAs != "" {
-			t.Orders[o.Key] = client.Paid
-		}
-	}
-	for _, state := range t.Orders {
-		switch {
-		case state == client.Paid || state == client.Unverified:
-			t.Paid++
-		case state.Closed():
-			t.Cancelled++
+func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
+	t, rows := cancelTally{Orders: map[string]client.State{}}, newTable()
+	for _, o := range cancels {
+		words := stateWords[o.state]
+		switch t.Orders[o.ID], err = o.state, errors.Join(err, o.err); {
+		case o.state == client.Paid:
+			t.Paid, words = t.Paid+1, "PAID, so not cancelled"
+		case o.state == refused:
+			words = "not cancelled: its ID has another date, or none"
+		case o.state == unseen && isOver(o.err):
+			words = "not cancelled: it is an earlier release's"
+		case o.state == unseen:
+			t.Open, words = t.Open+1, "not cancelled yet: it may pay"
+		case o.paidRows > 0:
+			t.Cancelled, t.PaidRows, words = t.Cancelled+1, t.PaidRows+o.paidRows, cancelledAfter(o.paidRows)
 		default:
-			t.Open++
+			t.Cancelled++
+		}
+		rows.add(o.ID+placedFlag(o.Placed), words)
+	}
+	if c.JSON {
+		err = errors.Join(err, printJSON(t))
+	} else {
+		err = errors.Join(err, rows.Flush())
+	}
+	for _, o := range cancels {
+		if o.path != "" && o.err == nil {
+			err = errors.Join(err, p.record.close(o.note, o.state == client.Paid || o.paidRows > 0))
 		}
 	}
-	switch err = errors.Join(c.print(t, singles, len(rows) > 0, err == nil), err); {
+	switch {
 	case t.Open > 0:
 		return errors.Join(err, fmt.Errorf("%s may still pay; run the same command again", counted(t.Open, "order")))
 	case t.Paid > 0:
 		return errors.Join(err, fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order")))
+	case t.PaidRows > 0:
+		return errors.Join(err, errors.New("too late for the rows that paid"))
 	}
 	return err
-}
-
-func (c *walletCancelCommand) print(t cancelTally, singles []client.Outcome, hasRows, done bool) error {
-	if c.JSON {
-		return printJSON(t)
-	}
-	rows := newTable()
-	for _, o := range singles {
-		words := stateWords[t.Orders[o.Key]]
-		if o.PaidAs != "" {
-			words += ": " + o.PaidAs
-		}
-		rows.add(o.Key, words)
-	}
-	if hasRows {
-		rows.add("CANCELLED", number(t.Cancelled))
-		rows.add("PAID before the cancel", number(t.Paid))
-		rows.add("may still pay", number(t.Open))
-	} else if c.Name != "" && done {
-		rows.add(c.Name, "STOPPED; to see which rows had paid, run its sheet with --cancelled skip")
-	}
-	if c.Placed != nil {
-		rows.add("with the date", c.Placed.Format(time.RFC3339)+"; what has another date, or none, is not cancelled")
-	} else if c.Elsewhere {
-		rows.add("with no date", "what was given a --placed is not cancelled")
-	}
-	return rows.Flush()
 }

@@ -1,102 +1,173 @@
 package cli_test
 
 import (
-	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/keys"
 )
 
-// payrollOf returns a payroll with a row for each amount, whose reference is 7.
-func payrollOf(header, payee string, amounts ...int) string {
-	text := header + "\n"
-	for _, amount := range amounts {
-		text += fmt.Sprintf("%s,%d,7\n", payee, amount)
-	}
-	return text
-}
+// A story has a funded key of its own, and a new payee.
+type story func(t *testing.T, s shell, payee string)
 
-const columns = "to,amount,reference"
-
-// A sender is a command that has signed its order's payment, and waits.
-type sender struct {
-	key  string
-	kill func()
-}
-
-func (s shell) sending(line string) sender {
-	s.t.Helper()
-	cmd := s.command(strings.Fields(line)...)
-	notes := bufio.NewScanner(must.Get(cmd.StderrPipe()))
-	must.Pass(s.t, cmd.Start())
-	for notes.Scan() {
-		if _, key, found := strings.Cut(notes.Text(), "as order "); found {
-			return sender{strings.Trim(key, `".`), func() { _, _ = cmd.Process.Kill(), cmd.Wait() }}
-		}
-	}
-	s.t.Fatalf("%s sent nothing: %v", line, cmd.Wait())
-	return sender{}
-}
-
-func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
+// stories starts a cluster, and returns a function that tells stories on it side by side.
+func stories(t *testing.T) (*devnettest.Net, func(string, story)) {
 	slow.NeedsFaultsTag(t)
 	t.Parallel()
-	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Wallets: 30})
-	wallets := 0
-	run := func(name string, test func(t *testing.T, s shell, payee string)) {
+	net, wallets := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Wallets: 30, BlockInterval: 200 * time.Millisecond}), 0
+	return net, func(name string, tell story) {
 		wallet := wallets
 		wallets++
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, payee := newPayer(t, net, wallet)
-			test(t, s, payee)
+			tell(t, s, payee)
 		})
 	}
+}
+
+func (s shell) key() *keys.Private {
+	return must.Get(client.ReadKey(filepath.Join(s.dir, "wallet.toml")))
+}
+
+func TestASingleOrderPaysOnce(t *testing.T) {
+	net, run := stories(t)
+	now := " --placed " + time.Now().UTC().Format(time.RFC3339)
 	run("an ID pays once, on one device or two", func(_ *testing.T, s shell, payee string) {
 		pay := "wallet pay " + payee + " 5 --id rent"
+		s.says("wallet show rent", "not paid so far")
 		s.says(pay, "order rent")
-		s.says(pay+" --wait final --json", `"status": "final"`, `"earlier": true`)
+		s.says(pay+" --json", `"status": "final"`, `"earlier": true`, `"amount": "5"`)
 		s.fails("wallet pay "+payee+" 6 --id rent", "other terms")
+		s.fails(pay+now, "another date")
 		s.fails("wallet pay "+payee+" 6 --id=", "--id is empty")
 		s.says(pay+" --record laptop", "FINAL")
-		s.fails("wallet cancel rent --record third", "no such order", "--elsewhere")
-		s.fails("wallet cancel rent --record third --elsewhere", "PAID", "too late")
-		s.fails("wallet cancel rent", "PAID", "too late")
+		s.fails("wallet cancel rent --record third", "PAID", "too late")
+		s.says("wallet show rent --json", `"state": "paid"`)
 		s.says("wallet pending", "No orders are pending")
 		s.hasFinal(payee, 5)
 	})
-	run("a padded ID costs no more", func(t *testing.T, s shell, payee string) {
-		for _, args := range [][]string{{"wallet", "pay", payee, "5", "--id", "rent\r"}, {"wallet", "cancel", "other ", "--elsewhere"}} {
-			if out, notes, err := s.run(args...); err != nil {
+	run("a stored ID needs no record", func(t *testing.T, s shell, payee string) {
+		id := strings.TrimSpace(s.says("wallet id"))
+		var workers sync.WaitGroup
+		for range 4 {
+			workers.Go(func() { s.says("wallet pay "+payee+" 10 --no-record --id "+id, "FINAL") })
+		}
+		workers.Wait()
+		s.fails("wallet pay "+payee+" 10 --no-record --id "+id[:len(id)-1], "checksum")
+		s.says("wallet show --no-record "+id, "PAID 10 to")
+		s.hasFinal(payee, 10)
+		if _, err := os.Stat(filepath.Join(s.dir, "wallet-record")); err == nil {
+			t.Error("it made a record")
+		}
+	})
+	run("workers repeat an order with a date", func(_ *testing.T, s shell, payee string) {
+		placed := " --no-record" + now
+		var workers sync.WaitGroup
+		for range 4 {
+			workers.Go(func() { s.says("wallet pay "+payee+" 10 --id payout"+placed, "FINAL") })
+		}
+		workers.Wait()
+		s.fails("wallet pay "+payee+" 11 --id payout"+placed, "other terms")
+		s.fails("wallet pay "+payee+" 10 --id payout", "another date")
+		s.fails("wallet cancel payout --no-record", "not cancelled")
+		s.says("wallet cancel later"+placed, "CANCELLED")
+		s.fails("wallet pay "+payee+" 11 --id later"+placed, "was cancelled")
+		s.fails("wallet pay "+payee+" 11"+placed, "--placed needs an --id")
+		s.fails("wallet pay "+payee+" 11 --id soon --placed 2099-01-01T00:00:00Z", "in the future")
+		s.fails("wallet pay "+payee+" 11 --id soon --placed today", "not a time such as")
+		s.hasFinal(payee, 10)
+	})
+	run("an ID on its way with another date pays once", func(t *testing.T, s shell, payee string) {
+		late := s.isLost(net, "wallet pay "+payee+" 5 --id rent --record laptop"+now)
+		s.says("wallet pay "+payee+" 5 --id rent", "FINAL")
+		late.deliver(t)
+		s.says("wallet pay " + payee + " 1")
+		s.says("wallet pending --record laptop", "REFUSED")
+		s.hasFinal(payee, 6)
+	})
+	run("an ID's padding and accents make no difference", func(t *testing.T, s shell, payee string) {
+		for _, args := range [][]string{{"pay", payee, "5", "--id", "cafe\u0301\r"}, {"pay", payee, "5", "--id", "caf\u00e9"}, {"cancel", "other ", "--no-record"}} {
+			if out, notes, err := s.run(append([]string{"wallet"}, args...)...); err != nil {
 				t.Fatal(err, out, notes)
 			}
 		}
-		s.hasFinal(strings.TrimSpace(s.says("wallet address")), int(net.Manifest.Balance-5-2*net.Genesis.Fee))
+		s.fails("wallet pay "+payee+" 5 --id other", "was cancelled")
+		s.hasFinal(keys.FormatAddress(s.key().Public()), int(net.Manifest.Balance-5-2*net.Genesis.Fee))
+	})
+	run("equal commands at once each pay", func(_ *testing.T, s shell, payee string) {
+		var runs sync.WaitGroup
+		for range 6 {
+			runs.Go(func() { s.says("wallet pay " + payee + " 10") })
+		}
+		runs.Wait()
+		s.hasFinal(payee, 60)
 	})
 	run("a command with no ID that was cut short is finished by its repeat", func(t *testing.T, s shell, payee string) {
-		pay, lost := "wallet pay "+payee+" 5 --wait final", " --node "+swallowing(t, net.URLs[0])
-		waiting := s.sending(pay + lost)
+		pay := "wallet pay " + payee + " 5"
+		waiting := s.sending(pay, swallowing(t, net.URLs[0]))
 		s.says(pay) // an equal payment beside one that still runs is another debt
 		waiting.kill()
 		s.says(pay, "order "+waiting.key)
 		s.hasFinal(payee, 10)
 
-		waiting = s.sending(pay + lost)
+		late := swallowing(t, net.URLs[0])
+		waiting = s.sending(pay, late)
 		waiting.kill()
-		s.says("wallet pending --wait", "No orders")
-		s.fails(pay, "--id "+waiting.key)
+		late.deliver(t)
+		s.eventually("wallet pending", "PAID")
+		s.says("wallet pending", "No orders")
+		s.fails(pay, "--id "+waiting.key) // whoever has seen it paid may mean a second payment
 		s.says(pay + " --id " + waiting.key)
 		s.says(pay)
 		s.hasFinal(payee, 20)
+		if left := must.Get(filepath.Glob(filepath.Join(s.dir, "wallet-record", "untold*"))); len(left) > 0 {
+			t.Errorf("it has left %v", left)
+		}
+	})
+	run("last month's command that was cut short is not taken for this month's", func(t *testing.T, s shell, payee string) {
+		pay := "wallet pay " + payee + " 5"
+		s.isLost(net, pay).deliver(t)
+		s.hasFinal(payee, 5)
+		for _, path := range must.Get(filepath.Glob(filepath.Join(s.dir, "wallet-record", "untold*"))) {
+			must.Pass(t, os.Chtimes(path, time.Time{}, time.Now().AddDate(0, -1, 0)))
+		}
+		s.fails(pay, "nothing was sent", "--id auto-")
+	})
+	run("a command that the last release left cut short is not paid again", func(t *testing.T, s shell, payee string) {
+		id, to := client.NewID(), must.Get(keys.ParseAddress(payee))
+		date := uint64(client.DateOfID(id).Unix())
+		plain := chain.Order{Payer: s.key().Public(), ID: id, Placed: date}.Pay(to, 7, 0, date)
+		plain.Sign(net.Genesis.ChainID(), s.key())
+		must.Get(net.Client().Settle(t.Context(), &plain, client.Final))
+		terms := sha256.Sum256(fmt.Appendln(nil, net.Genesis.ChainID(), s.key().Public(), "pay", to, 7, 0))
+		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "wallet-record"), 0o700))
+		s.write(fmt.Sprintf("wallet-record/untold-%x-%s", terms[:12], id), "")
+		s.says("wallet pay "+payee+" 7", "order "+id)
+		s.says("wallet pay " + payee + " 7")
+		s.hasFinal(payee, 14)
+	})
+	run("an order that lacks money keeps its ID until there is some", func(_ *testing.T, s shell, payee string) {
+		bob := strings.TrimSpace(s.says("wallet new --key bob.toml"))
+		s.says("wallet pay " + bob + " 10")
+		pay := "wallet pay " + payee + " 50 --key bob.toml"
+		s.fails(pay, "balance", "may still pay")
+		id := strings.Fields(s.says("wallet pending --key bob.toml", "50 to"))[0]
+		s.says("wallet pay " + bob + " 200")
+		s.says(pay, "order "+id)
+		s.hasFinal(payee, 50)
 	})
 	run("a reader that leaves early makes no repeat of the next payment", func(t *testing.T, s shell, payee string) {
 		cmd := s.command("wallet", "pay", payee, "5")
@@ -115,162 +186,61 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 			if cmd.Run() == nil {
 				t.Error("the command succeeded with no reader")
 			}
-			s.says("wallet pay " + payee + " 5 --wait final")
+			s.says("wallet pay " + payee + " 5")
 			s.hasFinal(payee, 5)
 		})
 	}
 	run("advice can be pasted into a shell", func(t *testing.T, s shell, payee string) {
-		pay := "wallet pay " + payee + " 5 --id Jo's-$25 --node " + swallowing(t, net.URLs[0])
-		s.sending(pay).kill()
-		s.fails(pay+" --timeout 1s", `with --id 'Jo'\''s-$25', which`, `cancel 'Jo'\''s-$25'`)
+		lossy, said := swallowing(t, net.URLs[0]), new(strings.Builder)
+		cmd := s.command("wallet", "pay", payee, "5", "--id", "Jo's-$25", "--node", lossy.url)
+		cmd.Stderr = said
+		must.Pass(t, cmd.Start())
+		devnettest.Eventually(t, "its post", lossy.hasKept)
+		must.Pass(t, cmd.Process.Signal(os.Interrupt))
+		_ = cmd.Wait()
+		s.contains("an interrupted payment", said.String(), []string{"may still pay", `with --id 'Jo'\''s-$25', which`, `cancel 'Jo'\''s-$25'`})
 	})
 	run("a cancel beats a payment that waits", func(t *testing.T, s shell, payee string) {
-		s.fails("wallet pay "+payee+" 5 --id lost --timeout 2s --node "+swallowing(t, net.URLs[0]), "may still pay")
-		s.says("wallet pending", "sent: it may pay")
-		s.fails("wallet cancel lost typo", "nothing was cancelled")
-		deaf := swallowing(t, net.URLs[0])
-		s.fails("wallet cancel lost --timeout 2s --node " + deaf)
-		_, notes, _ := s.run("wallet", "pay", payee, "5", "--id", "lost", "--timeout", "2s", "--node", deaf)
+		late := s.isLost(net, "wallet pay "+payee+" 5 --id lost"+now)
+		s.says("wallet pending", "lost"+now, "it may pay")
+		s.fails("wallet cancel lost typo", "nothing was cancelled", "--no-record")
+		s.fails("wallet cancel lost --placed 2020-01-01T00:00:00Z", "nothing was cancelled", "the date")
+		s.isLost(net, "wallet cancel lost")
+		_, notes, _ := s.run("wallet", "pay", payee, "5", "--id", "lost", "--timeout", "1s", "--node", closedURL())
 		if !strings.Contains(notes, "gave up") || strings.Contains(notes, "nothing was sent") {
 			t.Errorf("a repeat that ran out of time said %q", notes)
 		}
-		s.says("wallet cancel lost", "lost CANCELLED")
-		s.fails("wallet pay "+payee+" 5 --id lost", "was cancelled")
-		s.says("wallet pay "+payee+" 7 --wait final", "FINAL")
+		s.says("wallet cancel lost", "CANCELLED") // the record has its date
+		late.deliver(t)
+		s.fails("wallet pay "+payee+" 5 --id lost"+now, "was cancelled")
+		s.says("wallet pay "+payee+" 7", "FINAL")
+		s.says("wallet pending", "No orders")
 		s.hasFinal(payee, 7)
 	})
-	run("a stopped payroll of the wrong file is not sent by another run", func(_ *testing.T, s shell, payee string) {
-		s.write("wrong.csv", payrollOf(columns, payee, 100, 200))
-		s.write("right.csv", payrollOf(columns, payee, 1, 2))
-		s.losesRows(net, "wallet pay --file wrong.csv", "open or not sent 2")
-		s.says("wallet pay --file right.csv", "paid now 2")
-		s.fails("wallet cancel --name typo", "no payroll")
-		s.says("wallet pending", `2 rows of the payroll "wrong" sent`)
-		s.fails("wallet pending --wait --name right", "every payroll")
-		s.says("wallet cancel --name wrong", "CANCELLED 2 PAID before the cancel 0")
-		s.fails("wallet pay --file wrong.csv", "was cancelled", "--cancelled pay")
-		s.fails("wallet pay --file wrong.csv --record laptop", "was cancelled")
-		s.hasFinal(payee, 3)
-	})
-	run("rows that were paid under another name", func(t *testing.T, s shell, payee string) {
-		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
-		s.says("wallet pay --file pay.csv --name 2027-02 --wait committed", "paid now 2")
-		s.fails("wallet pay --file pay.csv --name 2027-2", `another payroll, "2027-02"`, "--repeated pay")
-		s.write("renamed.csv", payrollOf("to,amount,number", payee, 1, 2))
-		s.fails("wallet pay --file renamed.csv", "2 of its 2")
-		s.write("pasted.csv", payrollOf(columns, payee, 4, 2))
-		s.fails("wallet pay --file pasted.csv --name other", "1 of its 2")
-		s.fails("wallet pay --file pasted.csv --name other --repeated skip", "give that one's --name")
-		s.fails("wallet pay --file pasted.csv --name 2027-02", "--corrected")
-		s.says("wallet pay --file pasted.csv --name 2027-02 --corrected", "paid now 1 paid earlier 1")
-		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
-		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
-		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
-		s.fails("wallet pay --file rent.csv --dry-run", `those match the order "rent"`, "take its row out")
-		s.fails("wallet pay --file rent.csv --repeated pay", `by hand, as the order "rent"`, "--besides")
-		s.hasFinal(payee, 15)
-		s.says("wallet pay --file rent.csv --besides rent", "paid now 2")
-		s.hasFinal(payee, 26)
-	})
-	run("next month's file of the same name", func(t *testing.T, s shell, payee string) {
-		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "february"), 0o700))
-		s.write("payroll.csv", payrollOf(columns, payee, 1, 2))
-		s.says("wallet pay --file payroll.csv", "paid now 2")
-		s.fails("wallet pay --file payroll.csv", "give it a new --name")
-		s.says("wallet pay --file payroll.csv --repeated skip", "paid now 0 paid earlier 2")
-		s.fails("wallet pay --file payroll.csv", "give it a new --name")
-		s.write("february/payroll.csv", payrollOf(columns, payee, 1, 2))
-		s.fails("wallet pay --file february/payroll.csv", "give it a new --name")
-		s.write("payroll.csv", payrollOf(columns, payee, 1, 2, 4))
-		s.fails("wallet pay --file payroll.csv", "give it a new --name")
-		s.says("wallet pay --file payroll.csv --repeated skip", "paid now 1 paid earlier 2")
-		s.hasFinal(payee, 7)
-	})
-	run("next month's file with a raise", func(_ *testing.T, s shell, payee string) {
-		s.write("payroll.csv", payrollOf(columns, payee, 1, 2))
-		s.says("wallet pay --file payroll.csv", "paid now 2")
-		s.write("payroll.csv", payrollOf(columns, payee, 1, 4))
-		s.fails("wallet pay --file payroll.csv", "If this is the next payroll, give it a new --name.")
-		s.says("wallet pay --file payroll.csv --name feb --repeated pay", "paid now 2")
-		s.write("payroll.csv", payrollOf(columns, payee, 1, 4, 2))
-		s.fails("wallet pay --file payroll.csv --name feb", `another payroll, "payroll"`)
-		s.says("wallet pay --file payroll.csv --name feb --repeated pay", "paid now 1 paid earlier 2")
-		s.says("wallet pay --file payroll.csv --name feb --record laptop", "paid now 0 paid earlier 3")
-		s.hasFinal(payee, 10)
-	})
-	run("a cancel counts the rows that had paid", func(_ *testing.T, s shell, payee string) {
-		s.write("pay.csv", payrollOf(columns, payee, 1))
-		s.says("wallet pay --file pay.csv --name a", "paid now 1")
-		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
-		s.losesRows(net, "wallet pay --file pay.csv --name a", "open or not sent 1")
-		s.fails("wallet cancel --name a", "CANCELLED 1 PAID before the cancel 1", "too late for 1")
-		s.hasFinal(payee, 1)
-	})
-	run("a cancel counts a row once, however many orders it took", func(_ *testing.T, s shell, payee string) {
-		s.write("pay.csv", payrollOf(columns, payee, 1, 1))
+	run("frozen nodes end no repeat", func(t *testing.T, s shell, payee string) {
+		pay := "wallet pay " + payee + " 5 --id lost"
+		s.isLost(net, pay)
 		for range 2 {
-			s.losesRows(net, "wallet pay --file pay.csv --duplicates pay --cancelled pay", "open or not sent 2")
-			s.says("wallet cancel --name pay", "CANCELLED 2 PAID before the cancel 0")
+			frozen := httptest.NewUnstartedServer(nil)
+			t.Cleanup(frozen.Close)
+			pay += " --node " + frozen.Listener.Addr().String()
 		}
-		s.says("wallet pay --file pay.csv --duplicates skip --cancelled pay", "paid now 1")
-		s.fails("wallet cancel --name pay", "CANCELLED 1 PAID before the cancel 1")
-		s.hasFinal(payee, 1)
+		s.says(pay+" --node "+net.URLs[0], "FINAL")
 	})
-	run("a clerk who thinks better of paying duplicates", func(_ *testing.T, s shell, payee string) {
-		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 1))
-		s.losesRows(net, "wallet pay --file pay.csv --duplicates pay", "open or not sent 3")
-		s.fails("wallet pay --file pay.csv --duplicates skip", "wallet cancel --name")
-		s.says("wallet cancel --name pay", "CANCELLED 3")
-		s.says("wallet pay --file pay.csv --duplicates skip --cancelled pay", "paid now 2")
-		s.hasFinal(payee, 3)
-	})
-	run("a preview, and doubts about the sheet", func(t *testing.T, s shell, payee string) {
-		s.write("pay.csv", "March\n"+payrollOf(columns, payee, 1000, 2, 2))
-		s.fails("wallet pay --file pay.csv --dry-run", "to pay now 3 their total 1,004 their fees 4", "duplicates 1 row, at line 5", "skipped line 1: March")
-		s.says("wallet pay --file pay.csv --dry-run --duplicates skip --json", `"total": "1002"`, `"skipped": [ 1, 5 ]`)
-		s.write("unclear.csv", strings.Join([]string{columns, payee + ",1,200"}, "\n"))
-		s.fails("wallet pay --file unclear.csv", "line 2", "--as-read")
-		s.says("wallet pay --file unclear.csv --as-read --dry-run", "their total 1 ")
-		s.write("sorted.csv", strings.Join([]string{payee + ",2027", payee + ",2500", "to,amount"}, "\n"))
-		s.fails("wallet pay --file sorted.csv", "line 1", "may be a title", "--as-read")
-		s.says("wallet pay --file sorted.csv --as-read --dry-run", "their total 4,527")
-		s.write("deposit.csv", payrollOf("to,amount,Payment Ref.", payee, 1300))
-		s.fails("wallet pay --file deposit.csv --dry-run", `line 1: the column "Payment Ref."`, "--as-read")
-		s.says("wallet pay --file deposit.csv --as-read --dry-run", "their total 1,300")
-		s.write("deposit.csv", payrollOf(columns+",bank ref", payee, 1300))
-		s.says("wallet pay --file deposit.csv --dry-run", "their total 1,300")
-		s.says("wallet pending", "No orders are pending")
-		s.says("wallet history "+payee, "No payments")
-		if found, _ := filepath.Glob(filepath.Join(s.dir, "*.outcomes.csv")); found != nil {
-			t.Errorf("it wrote %v", found)
-		}
+	run("a long reference reaches the payee whole", func(_ *testing.T, s shell, payee string) {
+		long := strings.Repeat("ab", 32)
+		s.says("wallet pay "+payee+" 5 --reference 0x"+long, "reference "+long)
+		s.says("wallet history "+payee, "+5 from", long)
 	})
 }
 
-func TestTheLimitOnSigningEndsNoRepeat(t *testing.T) {
-	slow.NeedsFaultsTag(t)
-	t.Parallel()
-	net := devnettest.Start(t, time.Minute)
-	s, payee := newPayer(t, net, 0)
-	pay := "wallet pay " + payee + " 5 --id lost --wait final"
-	s.fails(pay+" --timeout 4s --node "+swallowing(t, net.URLs[0]), "may still pay")
-	for range 2 {
-		frozen := httptest.NewUnstartedServer(nil)
-		t.Cleanup(frozen.Close)
-		pay += " --node " + frozen.Listener.Addr().String()
+func TestWhatTheWalletHasLostSaysWhatToDo(t *testing.T) {
+	s := shell{t: t, dir: t.TempDir()}
+	for line, step := range map[string]string{
+		"waive": "--trust-book", "pending --wait": "repeat each", "cancel a --elsewhere": "--no-record",
+		"pay --file a --corrected": "wallet rest", "pay --file a --cancelled=pay": "wallet rest", "pay --file a --besides b": "--repeated pay",
+		"pay --file a --held pay": "wallet migrate", "pay --file a --held-since 2027-01-01": "wallet migrate", "pay --file a --accept t": "wallet migrate",
+	} {
+		s.fails("wallet "+line, "is gone", step)
 	}
-	s.says(pay+" --node "+net.URLs[0], "FINAL")
-}
-
-func TestAPayrollWhoseOutcomesCannotBeWrittenHoldsUpNothing(t *testing.T) {
-	t.Parallel()
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has a folder in which not even root can make a file")
-	}
-	s, payee := newPayer(t, devnettest.Start(t, time.Minute), 0)
-	s.write("pay.csv", payrollOf(columns, payee, 1))
-	sheet := must.Get(os.Open(filepath.Join(s.dir, "pay.csv")))
-	defer sheet.Close()
-	s.fails(fmt.Sprintf("wallet pay --file /proc/%d/fd/%d --name jan", os.Getpid(), sheet.Fd()), "nothing was sent")
-	s.says("wallet pending", "No orders")
 }

@@ -43,7 +43,7 @@ func TestAnAddressWithNoChecksumAndNoAccountIsNotPaidUnasked(t *testing.T) {
 	s.says("wallet pay 0x" + strings.ToUpper(ann.String()) + " 7")
 	paid := "wallet pay " + ann.String() + " 3 --id rent --wait final"
 	s.says(paid)
-	s.says(paid+" --timeout 5s --node "+closedURL(), "FINAL")
+	s.says(paid, "FINAL")
 	s.write("june.csv", "to,amount\n"+ann.String()+",8\n"+bob.String()+",9\n")
 	s.fails("wallet pay --file june.csv", "line 3: the address has no checksum", "--as-read")
 	s.says("wallet pay --file june.csv --as-read", "paid now 2")

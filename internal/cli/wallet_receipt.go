@@ -7,18 +7,19 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/tx"
 )
 
 // reportOutcome prints an outcome, and fails unless it paid.
-func (f *walletFlags) reportOutcome(o client.Outcome) error {
-	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() {
+func (f *walletFlags) reportOutcome(o shownOutcome) error {
+	if err := f.printOutcome(o); err != nil || o.Paid {
 		return err
 	}
 	return errors.New("the payment did not pay")
 }
 
 type walletReceiptCommand struct {
-	ID   chain.Hash       `arg:"" help:"The payment's ID."`
+	ID   chain.Hash       `arg:"" help:"The ID of a payment or a transaction."`
 	Wait *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"Wait until the outcome is committed or final."`
 	walletFlags
 	chainFlags
@@ -41,21 +42,25 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 			}
 		}
 		if c.Wait == nil {
-			return c.printOutcome(outcome)
+			return c.printOutcome(show(outcome))
 		}
-		return c.reportOutcome(outcome)
+		return c.reportOutcome(show(outcome))
 	})
 }
 
 // shownOutcome is an outcome in JSON. Its flags spare a script from knowing all six statuses.
 type shownOutcome struct {
-	ID     chain.Hash   `json:"id"`
+	// ID is left out if an order's record is all the proof.
+	ID     chain.Hash   `json:"id,omitzero"`
 	Status chain.Status `json:"status"`
 	Reason chain.Reason `json:"reason,omitempty"`
 	Paid   bool         `json:"paid"`
 	// CanChange is false only for final and dropped.
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
+	// Payer and Transfers say what was to be paid, by a plain Payment or by a transaction.
+	Payer     *chain.Key    `json:"payer,omitempty"`
+	Transfers []tx.Transfer `json:"transfers,omitempty"`
 	// Fee is given only where it has been proven.
 	Fee      uint64      `json:"fee,string,omitempty"`
 	ProvenBy *shownBlock `json:"proven_by,omitempty"`
@@ -78,10 +83,24 @@ func show(o client.Outcome) shownOutcome {
 		ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(),
 		Payment: o.Payment, Fee: r.Fee, Order: o.Key, Earlier: o.Earlier, WaitsForNonce: o.WaitsForNonce,
 	}
+	switch t, p := o.Transaction, o.Payment; {
+	case t != nil:
+		shown.Payment, shown.Payer, shown.Transfers = nil, new(t.Payer()), t.Transfers()
+	case p != nil && p.Kind() != chain.KindSpare:
+		shown.Payer, shown.Transfers = &p.From, []tx.Transfer{transferOf(p)}
+	}
 	if o.Block != nil {
 		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
 	}
 	return shown
+}
+
+// transferOf gives a transaction's transfer its whole reference.
+func transferOf(p *chain.Payment) tx.Transfer {
+	if paid, isTransfer := tx.ReadTransfer(p); isTransfer {
+		return paid.Transfer
+	}
+	return tx.Transfer{To: p.To, Amount: p.Amount, Reference: tx.ShortReference(p.Reference)}
 }
 
 // Only what can never change is in capitals.
@@ -104,40 +123,44 @@ func unwritten(err error) error {
 	return fmt.Errorf("%w: %w", errUnwritten, err)
 }
 
-func (f *walletFlags) printOutcome(o client.Outcome) error {
+func (f *walletFlags) printOutcome(o shownOutcome) error {
 	if f.JSON {
-		return unwritten(printJSON(show(o)))
+		return unwritten(printJSON(o))
 	}
-	words := statusWords[o.Receipt.Status]
+	words := statusWords[o.Status]
 	if _, err := fmt.Printf("%s\n%s\n", words.label, words.meaning); err != nil {
 		return unwritten(err)
 	}
 	rows := newTable()
-	if o.Receipt.Reason != "" {
-		rows.add("  reason", o.Receipt.Reason)
+	if o.Reason != "" {
+		rows.add("  reason", o.Reason)
 	}
 	if o.WaitsForNonce != nil {
 		rows.add("  waits for", fmt.Sprintf("a payment with nonce %d", *o.WaitsForNonce))
 	}
-	rows.add("  id", o.Receipt.ID)
-	if p := o.Payment; p != nil {
-		rows.add("  from", p.From)
-		rows.add("  to", p.To)
-		rows.add("  amount", number(p.Amount))
-		rows.add("  reference", p.Reference)
+	if !o.ID.IsZero() {
+		rows.add("  id", o.ID)
 	}
-	if o.Receipt.Fee > 0 {
-		rows.add("  fee", number(o.Receipt.Fee))
+	if o.Payer != nil {
+		rows.add("  from", o.Payer)
 	}
-	if o.Key != "" {
-		rows.add("  order", o.Key)
+	for _, t := range o.Transfers {
+		rows.add("  to", t.To)
+		rows.add("  amount", number(t.Amount))
+		rows.add("  reference", reference(t.Reference))
 	}
-	if o.Block != nil {
+	if o.Fee > 0 {
+		rows.add("  fee", number(o.Fee))
+	}
+	if o.Order != "" {
+		rows.add("  order", o.Order)
+	}
+	if o.ProvenBy != nil {
 		signer := "a quorum's certificate for"
-		if o.Receipt.Status.Settled() {
+		if o.Status.Settled() {
 			signer = "the anchor's signature on"
 		}
-		rows.add("  proven by", fmt.Sprintf("%s block %d of fork %d", signer, o.Block.Height, o.Block.Fork))
+		rows.add("  proven by", fmt.Sprintf("%s block %d of fork %d", signer, o.ProvenBy.Height, o.ProvenBy.Fork))
 	}
 	return rows.Flush()
 }

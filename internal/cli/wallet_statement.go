@@ -63,14 +63,18 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 		return err
 	}
 	rows := [][]string{
-		{"time", "status", "from", "to", "reference", "received", "sent", "fee", "balance", "id"},
-		{"", "opening balance", "", "", "", "0", "0", "0", decimal(statement.Opening), ""},
+		{"time", "status", "from", "to", "reference", "received", "sent", "fee", "balance", "id", "held", "freed"},
+		{"", "opening balance", "", "", "", "0", "0", "0", decimal(statement.Opening), "", "0", "0"},
 	}
 	for _, line := range statement.Lines {
 		p := line.Payment
+		from, to, ref := p.From.String(), p.To.String(), reference(transferOf(p).Reference).String()
+		if p.Kind() == chain.KindSpare { // the posting of a transaction that transfers nothing
+			from, to, ref = address.String(), address.String(), "0"
+		}
 		rows = append(rows, []string{
-			clockTime(line.Receipt.Time), string(line.Receipt.Status), p.From.String(), p.To.String(), decimal(p.Reference),
-			decimal(line.Received), decimal(line.Sent), decimal(line.Fee), decimal(line.Balance), line.Receipt.ID.String(),
+			clockTime(line.Receipt.Time), string(line.Receipt.Status), from, to, ref,
+			decimal(line.Received), decimal(line.Sent), decimal(line.Fee), decimal(line.Balance), line.Receipt.ID.String(), decimal(line.Held), decimal(line.Freed),
 		})
 	}
 	return csv.NewWriter(bufio.NewWriterSize(os.Stdout, csvBufferBytes)).WriteAll(rows)

@@ -100,8 +100,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 		t.Errorf("committed reads like final:\n%s", out)
 	}
 	s.fails("wallet receipt "+paid.ID+" --wait final --timeout 300ms", "gave up")
-	s.fails("wallet pay "+bob+" 9,999 --wait committed --key bob.toml", "failed (reversible)", "insufficient_funds", "did not pay")
-	s.eventually("wallet history "+bob, "unpaid")
+	s.fails("wallet pay "+bob+" 9,999 --wait committed --key bob.toml", "balance", "stays open")
 	s.says("wallet balance --key bob.toml", "FINAL 2,500 committed (reversible) 2,600")
 	s.says("wallet history "+bob, "committed (reversible) +100", "FINAL +2,500")
 
@@ -111,9 +110,9 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 	s.eventually("status", "WARNING: A reset is under way")
 	s.fails("status --check --json", `"code": "resetting"`)
 	net.Release()
-	s.says("wallet receipt "+paid.ID+" --wait final --json", `"status": "final"`, `"can_change": false`, `"fork": 1`)
+	s.says("wallet receipt "+paid.ID+" --wait final --json", `"status": "final"`, `"amount": "100"`, `"can_change": false`, `"fork": 1`)
 	s.eventually("status", "All is well")
-	s.says("status --home "+net.Manifest.Nodes[0].Home, "resets 1", "fork 0 to 1", "and 2 payments")
+	s.says("status --home "+net.Manifest.Nodes[0].Home, "resets 1", "fork 0 to 1", "and 3 payments")
 	s.says("wallet history --oldest --limit 1", "FINAL -2,500", "--cursor")
 }
 

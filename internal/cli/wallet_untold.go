@@ -2,139 +2,94 @@ package cli
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/base/wholefile"
+	"harbor.example/kestrel/tx"
 )
 
-// An order with a made-up ID is untold until a command has printed its outcome. Meanwhile it has an empty file beside the book.
-// The command holds that file's lock, so equal payments that run at once are not taken for repeats.
+// An untold is a command with no --id. Its note is named by its terms and the ID that it has made, so that an equal command can
+// take it up if it is killed. It holds the note's lock meanwhile, since equal commands that run at once are different debts.
 type untold struct {
-	// dir is empty if there is no book. The names of the files for equal orders begin with prefix, and end with the ID.
-	dir, prefix string
-	key         string
-	lock        *flock.Flock
+	*payer
+	// prefix is as in the last release, whose notes are so taken up too.
+	prefix   string
+	transfer tx.Transfer
+	release  func()
 }
 
-func untoldIn(dir string, terms ...any) *untold {
-	sum := sha256.Sum256(fmt.Appendln(nil, terms...))
-	return &untold{dir: dir, prefix: fmt.Sprintf("untold-%x-", sum[:12])}
+func (p *payer) untold(command string, to chain.Key, transfer tx.Transfer) *untold {
+	var reference any = transfer.Reference
+	if short, fits := transfer.Reference.Short(); fits {
+		reference = short
+	}
+	return &untold{p, "untold-" + shortHash(p.record.chainID, p.record.payer, command, to, transfer.Amount, reference) + "-", transfer, func() {}}
 }
 
-func (u *untold) path(key string) string { return filepath.Join(u.dir, u.prefix+key) }
-
-// mark is for a new order, before it is signed.
-func (u *untold) mark(key string) error {
-	if u.dir == "" {
+// mark is for a new ID, before anything is signed.
+func (u *untold) mark(id string) (err error) {
+	if u.record.dir == "" {
 		return nil
 	}
-	u.key, u.lock = key, flock.New(u.path(key))
-	if err := u.lock.Lock(); err != nil {
-		return err
+	n := &note{ID: id, Transfer: &u.transfer, path: filepath.Join(u.record.dir, u.prefix+id)}
+	release, _, err := hold(n.path)
+	if err == nil {
+		u.release, err = release, u.record.write(n)
 	}
-	return wholefile.SyncFolder(u.dir)
+	if err != nil {
+		return fmt.Errorf("nothing was sent, since the order's ID can't be noted; give an --id, another --record or --no-record: %w", err)
+	}
+	return nil
 }
 
-// keep notes that the command itself saw its order end, and could not say so. Its repeat then does.
-func (u *untold) keep() error {
-	if u.key == "" {
-		return nil
-	}
-	return os.Truncate(u.path(u.key), 1)
-}
-
-// takeOver returns the ID of an equal order whose command was cut short, if there is one.
-func (u *untold) takeOver(ctx context.Context, wallet *client.Wallet, isEqual func(client.Entry) bool) (string, error) {
-	if u.dir == "" {
-		return "", nil
-	}
-	names, err := fs.Glob(os.DirFS(u.dir), u.prefix+"*")
-	for i := 0; i < len(names) && err == nil && u.key == ""; i++ {
-		err = u.try(ctx, wallet, strings.TrimPrefix(names[i], u.prefix))
-	}
-	if err == nil && u.key == "" {
-		err = u.refuseUnmarked(ctx, wallet, isEqual)
-	}
-	return u.key, err
-}
-
-// refuseUnmarked finds what a release with no such files left cut short: an equal order that nobody has seen in a block.
-func (u *untold) refuseUnmarked(ctx context.Context, wallet *client.Wallet, isEqual func(client.Entry) bool) error {
-	for suspect := ""; ; { // the book is read again, since a command may have ended between that and the look for its file
-		pending, err := wallet.Pending(ctx)
-		i := slices.IndexFunc(pending, func(e client.Entry) bool {
-			if !strings.HasPrefix(e.Key, fmt.Sprintf("auto-%d-", e.Placed)) || e.State != client.Sent || e.Receipt != nil || !isEqual(e) {
-				return false
-			}
-			_, err := os.Lstat(u.path(e.Key))
-			return errors.Is(err, fs.ErrNotExist)
-		})
-		if i < 0 {
-			return err
-		} else if pending[i].Key == suspect {
-			return cutShort(suspect, client.Sent)
+// takeUp returns the ID of an equal order whose command was cut short, if there is one.
+func (u *untold) takeUp(ctx context.Context) (string, error) {
+	for _, path := range u.record.glob(u.prefix + "*") {
+		release, held, err := hold(path)
+		if err != nil {
+			return "", err
+		} else if !held {
+			continue
 		}
-		suspect = pending[i].Key
+		id := strings.TrimPrefix(filepath.Base(path), u.prefix)
+		if goesOn, err := u.judge(ctx, path, id); goesOn {
+			u.release = release
+			return id, nil
+		} else if release(); err != nil {
+			return "", err
+		}
 	}
+	return "", nil
 }
 
-func (u *untold) try(ctx context.Context, wallet *client.Wallet, key string) error {
-	u.lock = flock.New(u.path(key), flock.SetFlag(os.O_RDWR))
-	locked, err := u.lock.TryLock()
-	marked, gone := os.Stat(u.path(key))
-	if errors.Is(gone, fs.ErrNotExist) { // its command has just ended
-		return u.release()
-	} else if !locked || gone != nil {
-		return errors.Join(err, gone)
+func (u *untold) judge(ctx context.Context, path, id string) (goesOn bool, err error) {
+	n, err := readNote(path)
+	if errors.Is(err, fs.ErrNotExist) { // its command has just ended
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	state, err := wallet.StateOf(ctx, key)
-	recent := time.Since(marked.ModTime()) < chain.OrderLife
+	outcome, err := u.nodes.Show(ctx, u.Address(), client.Order{Key: id})
 	switch {
-	case err != nil:
-		return err
-	case state == "" && recent: // its command may be about to take the lock
-		return u.release()
-	case state == "" || state == client.Cancelled || state == client.Dropped:
-		return u.tell(key)
-	case (state == client.Sent || marked.Size() > 0) && recent:
-		u.key = key
-		return nil
+	case err != nil && !errors.Is(err, client.ErrNeedsArchive) && !errors.Is(err, client.ErrOld):
+		return false, fmt.Errorf("this run has sent nothing, since it can't look up %s, an equal order whose command was cut short: %w", id, err)
+	case outcome.State == client.Cancelled || outcome.State == client.Dropped:
+		return false, os.Remove(path)
+	case err == nil && !n.Told && time.Since(n.written) < chain.OrderLife:
+		return true, nil
 	}
-	// Its payer may have learned the outcome in another way, and so may mean a second payment.
-	return cutShort(key, state)
-}
-
-func cutShort(key string, state client.State) error {
-	return fmt.Errorf("nothing was sent, since an earlier command for an equal order was cut short, and that order is %s.\n"+
-		"If this is the same debt, add --id %s, which pays at most once. If it is another, give it an --id of its own", state, key)
-}
-
-// tell notes that an order's outcome has been printed.
-func (u *untold) tell(key string) error {
-	if u.dir == "" || !strings.HasPrefix(key, "auto-") || strings.ContainsAny(key, `/\`) {
-		return nil
+	// Its payer may have learned the outcome in another way, or may be paying next month's debt.
+	state := string(outcome.State)
+	if err != nil {
+		state = "too old to look up"
 	}
-	if _, err := os.Lstat(u.path(key)); err != nil {
-		return u.release()
-	}
-	return errors.Join(os.Remove(u.path(key)), u.release(), wholefile.SyncFolder(u.dir))
-}
-
-func (u *untold) release() error {
-	if u.lock == nil {
-		return nil
-	}
-	return u.lock.Close()
+	return false, fmt.Errorf("nothing was sent, since an earlier command for an equal order was cut short, and that order is %s.\n"+
+		"If this is the same debt, add --id %s, which pays at most once. If it is another, give it an --id of its own", state, id)
 }

@@ -9,17 +9,15 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 type walletWithdrawCommand struct {
 	Amount    number      `arg:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top, and for the first withdrawal to an address any opening fee."`
 	To        *keys.Payee `placeholder:"ADDRESS" help:"Whom the anchor is to pay, if not the wallet's own address."`
 	Reference *number     `placeholder:"N" help:"A number for your own statement."`
-	ID        *string     `help:"A name for the order. The same --id, with the same --placed or none, never withdraws twice."`
-	Placed    *moment     `placeholder:"TIME" help:"The order's own date, as for pay."`
-	AsRead    bool        `help:"Take a --to with no checksum and no account, since every digit has been checked."`
 	NoClaim   bool        `help:"Stop once it is final, and leave the claim for later."`
-	bookFlags
+	orderFlags
 }
 
 func (c *walletWithdrawCommand) Run(ctx context.Context) error {
@@ -33,24 +31,22 @@ func (c *walletWithdrawCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	c.dated = c.Placed != nil
-	order := walletPayCommand{To: c.To, Amount: &c.Amount, Reference: c.Reference, ID: c.ID, Placed: c.Placed, bookFlags: c.bookFlags}
-	order.AsRead = c.AsRead
-	if err := order.checkName(); err != nil {
-		return err
-	}
-	return order.useWallet(ctx, true, func(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
-		return order.carryOut(ctx, nodes, wallet, orderKind{"withdraw", chain.ExitOf, wallet.Withdraw, func(to chain.Key, outcome client.Outcome) error {
-			return c.claim(ctx, nodes, to, outcome)
-		}})
+	short := uint64(given(c.Reference))
+	return c.carryOut(ctx, singleOrder{
+		command: "withdraw", to: c.To, transfer: tx.Transfer{Amount: uint64(c.Amount), Reference: tx.ShortReference(short)},
+		place: func(ctx context.Context, p *payer, order client.Order, transfer tx.Transfer) (client.Outcome, error) {
+			order.To, order.Amount, order.Reference = transfer.To, transfer.Amount, short
+			return p.Withdraw(ctx, order)
+		},
+		report: c.claim,
 	})
 }
 
-func (c *walletWithdrawCommand) claim(ctx context.Context, nodes *client.Client, to chain.Key, outcome client.Outcome) error {
-	if c.NoClaim || !outcome.Receipt.Status.Paid() {
+func (c *walletWithdrawCommand) claim(ctx context.Context, p *payer, to chain.Key, outcome shownOutcome) error {
+	if c.NoClaim || !outcome.Paid {
 		return c.reportOutcome(outcome)
 	}
-	claimed, err := nodes.Claim(ctx, to)
+	claimed, err := p.nodes.Claim(ctx, to)
 	if err != nil {
 		err = errors.Join(c.printOutcome(outcome), err)
 	} else {
@@ -62,14 +58,14 @@ func (c *walletWithdrawCommand) claim(ctx context.Context, nodes *client.Client,
 	return nil
 }
 
-func (c *walletWithdrawCommand) printWithdrawal(outcome client.Outcome, claimed api.Claimed) error {
+func (c *walletWithdrawCommand) printWithdrawal(outcome shownOutcome, claimed api.Claimed) error {
 	if !c.JSON {
 		return errors.Join(c.printOutcome(outcome), c.printClaim(claimed))
 	}
 	return unwritten(printJSON(struct {
 		shownOutcome
 		Claim api.Claimed `json:"claim"`
-	}{show(outcome), claimed}))
+	}{outcome, claimed}))
 }
 
 type walletClaimCommand struct {

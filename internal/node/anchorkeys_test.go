@@ -96,7 +96,7 @@ func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
 	payAt := func(i, times int) (last chain.Hash) {
 		for range times {
 			paid++
-			outcome, err := clientOf(i).Wallet(keys.TestWallet(keys.DevnetFamily, paid%10)).Pay(ctx, client.Order{To: c.plan.Genesis.FeeAccount, Amount: 1}, client.Final)
+			outcome, err := clientOf(i).Settle(ctx, c.newOrder(paid%10, c.plan.Genesis.FeeAccount), client.Final)
 			must.Pass(t, err)
 			last = outcome.Receipt.ID
 		}

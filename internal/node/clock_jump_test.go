@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/wallclock"
 	"harbor.example/kestrel/keys"
@@ -33,6 +34,7 @@ func postExpiring(c *cluster, wallet int, nonce uint64, lead time.Duration) (id 
 // jumpTogether has the only validator's clock and the anchor's go an hour ahead until a batch is final, and then puts them right.
 func jumpTogether(t *testing.T, before, during func(*cluster)) *cluster {
 	c := newCluster(t, 1, 0)
+	c.protocol = release.Transactions
 	var lead atomic.Int64
 	c.startAnchor()
 	ahead := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(c.plan.AnchorURL())))

@@ -23,6 +23,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	var page, withSummary remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		page, withSummary = rep.Poll.HandBack(held, status.Entries, r.body.Entries())
+		page.Commit = rep.Poll.Commit(held, status.Checkpoint.Height)
 	}); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ type loop struct {
 	stepped atomic.Int64
 	// sparesAnchor says that the tree of followers brings the anchor's log.
 	sparesAnchor atomic.Bool
+	wantsLines   atomic.Bool
 	// well is for the signer, if the node has one.
 	hasSigner bool
 	well      atomic.Bool
@@ -94,6 +95,7 @@ func (l *loop) run(ctx context.Context) error {
 		isRetired := l.key.Step(logKeys, state.Ready, began)
 		state.Ready = state.Ready && !isRetired
 		l.sparesAnchor.Store(!l.replica.Poll.Needed() && !isRetired)
+		l.wantsLines.Store(l.replica.Poll.WantsLines())
 		l.well.Store(l.hasSigner && l.replica.Well())
 		l.history.SetState(state)
 		l.contact.SetKeyRetired(isRetired)
@@ -120,7 +122,11 @@ func (l *loop) receive(e mesh.Event) {
 		l.key.Greet(e.Peer)
 		l.replica.PeerUp(e.Peer)
 	case mesh.Down:
-		l.replica.PeerDown(e.Peer)
+		if e.Silent {
+			l.replica.PeerSilent(e.Peer)
+		} else {
+			l.replica.PeerDown(e.Peer)
+		}
 	case mesh.Arriving:
 		l.replica.Peers.Arriving(e.Peer, e.Bytes)
 	case mesh.Received:

@@ -53,7 +53,7 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 }
 
 func (n *node) openStore(ctx context.Context) error {
-	dir, err := disk.OS(n.dataPath(storeDir))
+	dir, err := n.metrics.timedFolder(n.dataPath(storeDir))
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (n *node) openHistory() error {
 	}
 	n.history, err = history.Open(history.Config{
 		Genesis: n.home.Genesis, Store: n.store, IndexDir: index, Dir: dir,
-		Session: mathrand.Uint64(), Now: n.clock.Now,
+		Session: mathrand.Uint64(), Now: n.clock.Now, Waited: n.metrics.observeWait,
 	})
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (n *node) openHistory() error {
 
 func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain.Hash) error {
 	config := &n.home.Config
-	data, err := disk.OS(n.dataPath(chainDir))
+	data, err := n.metrics.timedFolder(n.dataPath(chainDir))
 	if err != nil {
 		return err
 	}
@@ -143,6 +143,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: &n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
+	n.env.lines = n.loop.newLines(n.chainID, &n.signing.statements)
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{
@@ -178,6 +179,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		n.tasks.Go(func() error { n.findSeed(ctx, address); return nil })
 	}
 	n.tasks.Go(func() error { <-anchor.surveyed; anchor.follow(ctx); return nil })
+	n.tasks.Go(func() error { <-anchor.surveyed; n.env.lines.Run(ctx); return nil })
 	n.tasks.Go(func() error { return n.markIfMisled(anchor.watchKey(ctx)) })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })

@@ -32,7 +32,7 @@ type signing struct {
 // openSigning comes before the anchor is challenged, whose answer must show what any earlier holder of the lease has done.
 func (n *node) openSigning(ctx context.Context) (err error) {
 	s, link := &n.signing, n.home.Config.Signer
-	if s.dir, err = disk.OS(n.home.Path(home.SignerDir)); err != nil {
+	if s.dir, err = n.metrics.timedFolder(n.home.Path(home.SignerDir)); err != nil {
 		return err
 	}
 	if s.memory, err = home.OpenMemory(); err != nil {

@@ -20,6 +20,14 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
+// newOrder signs a plain payment of 1, which every protocol takes.
+func (c *cluster) newOrder(wallet int, to chain.Key) *chain.Payment {
+	payer, now := keys.TestWallet(keys.DevnetFamily, wallet), uint64(time.Now().Unix())
+	p := chain.Order{Payer: payer.Public(), ID: client.NewID(), Placed: now}.Pay(to, 1, 0, now)
+	p.Sign(c.plan.Genesis.ChainID(), payer)
+	return &p
+}
+
 func TestNodesAndTheAnchorGoOnFromSummaries(t *testing.T) {
 	const returner, joiner = 3, 4
 	c := newCluster(t, 4, 1)
@@ -47,7 +55,7 @@ func TestNodesAndTheAnchorGoOnFromSummaries(t *testing.T) {
 		await(c, i, "/v1/status", ready)
 		for range times {
 			paid++
-			_, err := wallet.Wallet(keys.TestWallet(keys.DevnetFamily, int(paid%10))).Pay(ctx, client.Order{To: payee, Amount: 1}, client.Final)
+			_, err := wallet.Settle(ctx, c.newOrder(int(paid%10), payee), client.Final)
 			must.Pass(t, err)
 		}
 		if proven, err := wallet.ProvenAccount(ctx, payee); err != nil || proven.Balance != paid {

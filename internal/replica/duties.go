@@ -88,7 +88,7 @@ func (r *Replica) joinDuties() {
 	r.Ready.Config = ready.Config{
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
-		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: r.request,
+		Progress: &r.Progress, Publish: &r.Publish, Kept: r.Poll.Kept, Challenge: cfg.Challenge, Request: r.request,
 	}
 	r.Refill.Config = refill.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Dir: cfg.Data, BlockLog: r.blockLog, Peers: r.Peers, Upkeep: r.Upkeep,
@@ -99,7 +99,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Heart.Config = heartbeat.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Archive: cfg.archive(), Sources: r.sources, Peers: r.Peers, Net: r.net,
-		Sockets: cfg.Env, Tree: r.Tree, Spread: r.spread, Lender: r.lender, Height: &r.Height, Permit: &r.Permit,
+		Tree: r.Tree, Spread: r.spread, Lender: r.lender, Height: &r.Height, Permit: &r.Permit,
 		Progress: &r.Progress, Prove: &r.Prove, Hidden: cfg.Tree.Hidden,
 	}
 	r.Links.Config = links.Config{
@@ -117,14 +117,14 @@ func (r *Replica) joinDuties() {
 		Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart, Courier: &r.Courier, Stored: r.markStored,
 	}
 	r.Judge.Config = judge.Config{
-		Basis: r.basis, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Height: &r.Height,
+		Basis: r.basis, Peers: r.Peers, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Ledger: r.ledger, Height: &r.Height,
 		Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
 	}
 	r.Vote.Config = vote.Config{
 		Basis: r.basis, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Proposals: r.proposals, Spread: r.spread, Height: &r.Height, Permit: &r.Permit,
 		Checks: &r.Checks, Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
-		Propose: &r.Propose, Judge: &r.Judge, Accuse: cfg.Observer.Equivocated,
+		Propose: &r.Propose, Judge: &r.Judge, Accuse: cfg.Observer.Equivocated, Decided: cfg.Observer.Decided,
 	}
 	r.Forks.Config = forks.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Copy: r.anchorLog, BlockLog: r.blockLog, Signing: r.signing,
@@ -145,7 +145,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Poll.Config = poll.Config{
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Sources: r.sources, BlockLog: r.blockLog, Freshness: r.freshness,
-		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay,
+		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay, Acknowledge: r.acknowledge,
 	}
 	r.Report.Config = status.Config{
 		Basis: r.basis, Pool: cfg.Pool, BlockLog: r.blockLog, Signing: r.signing, Start: r.start,

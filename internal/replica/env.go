@@ -74,7 +74,7 @@ type Config struct {
 	Tree follow.Settings
 	// Relay passes the anchor's log between peers.
 	Relay bool
-	// SnapshotEvery is the number of batches between snapshots. Nodes that agree
+	// SnapshotEvery is the number of seconds between snapshots, or of batches where those are slower. Nodes that agree
 	// on it snapshot the same blocks, and so can share a joiner's download.
 	SnapshotEvery uint64
 	// RetainBytes is how much anchored history to keep beyond what joiners need.

@@ -120,7 +120,7 @@ func (r *Replica) openFeed() {
 		AllAnchored: func() bool { return !r.blockLog.IsOpen() || r.basis.Chain.Head() == r.basis.Anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.basis.Chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
 		Extended:    func() { r.noteHoldings(); r.Forks.FollowAnchor() }, Skipped: r.Forks.SkipToAnchor, Switched: r.cfg.RequireProtocol,
-		Acknowledge: func() { r.cfg.Env.Acknowledge(r.Poll.Holding()) },
+		Acknowledge: r.acknowledge,
 	})
 }
 
@@ -167,15 +167,21 @@ func (r *Replica) openNetwork() {
 		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log,
 		SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
 		Round: func() network.Round {
-			return network.Round{Set: r.Height.Set, Height: r.Height.Number, Began: max(r.Height.Due, r.Height.RoundBegan)}
+			return network.Round{
+				Set: r.Height.Set, Height: r.Height.Number, Number: r.Height.Round(), Began: max(r.Height.Due, r.Height.RoundBegan),
+				OpensFork: r.Height.Rounds == nil || (r.basis.Carrying() && r.Height.Number == r.basis.ForkBlock().Height+1),
+			}
 		},
-		Seed: func() chain.Hash { return r.basis.Anchor.Seed(r.basis.Fork(), r.Height.SetCursor) },
+		Allows: r.basis.Anchor.Allows, Status: r.Heart.Status,
 		Greet: func(p *network.Peer) {
 			r.net.Send(p.Key, r.Heart.News().Alone())
 			r.Ready.Greet(p)
 			r.Vote.TellAccused(p.Key)
 		},
-		Resend: r.Heart.Beat,
+		Resend: r.Heart.Beat, Count: r.Vote.OnVotes,
+		Accuse: func(voter chain.Key, first, second chain.Vote) {
+			r.Height.Evidence.Accuse(r.basis.Self, voter, first, second)
+		},
 	})
 }
 
@@ -225,6 +231,7 @@ func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
+		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Replay.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Replay.Keeper.SettledAfter(height) },
 		Listed:       func() (map[chain.Hash]bool, bool) { return r.Orphans.Replay.Keeper.Listed() },

@@ -19,6 +19,12 @@ func (r *Replica) PeerDown(key chain.Key) {
 	r.Tree.Down(key)
 }
 
+// PeerSilent is PeerDown for a link that has brought nothing for seconds.
+func (r *Replica) PeerSilent(key chain.Key) {
+	r.net.Silent(key)
+	r.Tree.Down(key)
+}
+
 // Receive takes a peer's message. The news that rides along comes first, since it may be what makes sense of the rest.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	p := r.net.Hear(from, m.Status)
@@ -39,6 +45,9 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 	if m.Status != nil {
 		r.Height.Evidence.OnStatus(p.Key, &p.Status)
 		r.Tree.OnChallenge(p.Peer, m.Status.Challenge)
+		if m.Status.Calls {
+			r.Heart.OnCall(p.Key, m.Status)
+		}
 		if m.Status.Cancelling {
 			r.spread.Owner.OnCancelling(p.Key)
 		}
@@ -55,7 +64,7 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 // heeds reports whether to look at a subject at all.
 func (r *Replica) heeds(p *network.Peer, subject wire.Subject) bool {
 	switch subject.(type) {
-	case *wire.Envelope, wire.Collection, wire.Echo, *wire.Accusation:
+	case *wire.Envelope, *wire.Collection, wire.Posted, *wire.Probe, wire.Echo, *wire.Accusation:
 		return true
 	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
 		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn, *wire.StandIns:
@@ -73,10 +82,16 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 	switch m := subject.(type) {
 	case *wire.Envelope:
 		r.net.OnEnvelope(p, m)
-	case wire.Collection:
-		r.net.OnBulletins(p, m)
+	case *wire.Collection:
+		r.net.Gatherer.OnCollection(p.Key, m)
+	case wire.Posted:
+		r.net.Gatherer.OnPost(p.Key, m)
+	case *wire.Probe:
+		r.net.Gatherer.OnProbe(p.Key, m)
 	case wire.Echo:
 		r.Heart.OnEcho(p, m)
+	case wire.Missed:
+		r.Peers.OnMissed(r.Height.Set, p.Key)
 	case wire.Tree:
 		r.net.Complain(p, r.Tree.Receive(p.Peer, m))
 	case *wire.Report:
@@ -144,11 +159,24 @@ func (r *Replica) onRound(p *network.Peer, m wire.Round) {
 	}
 }
 
+func (r *Replica) hearEarlyProposals() {
+	for _, early := range r.proposals.TakeEarly() {
+		if p := r.net.Find(early.From); p != nil {
+			r.onRound(p, early.Round)
+		}
+	}
+}
+
 func (r *Replica) onProposal(p *network.Peer, m wire.Round) {
 	kept, err := r.proposals.Hear(p.Key, m.Proposal)
+	if kept == nil && err == nil && r.Height.Set.Has(p.Key) {
+		r.proposals.Defer(p.Key, m)
+	}
 	var toAll *wire.Message
 	if kept != nil && m.Shard != nil {
 		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m.Share)
+	} else if kept != nil && m.Tracks != 0 && !kept.PassedOn && kept.Proposer != r.basis.Self {
+		kept.PassedOn, toAll = true, wire.About(wire.Round{Proposal: kept.Signed, Share: wire.Share{Tracks: kept.Signed.Tracks()}})
 	}
 	r.net.Shun(p, &r.forgedBulk, err)
 	r.Courier.SendToAll(toAll)

@@ -53,6 +53,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	if !r.blockLog.IsOpen() {
 		r.Forks.StandAtGenesis()
 	}
+	r.Poll.Begin()
 	if !r.blockLog.IsOpen() || r.basis.Chain.Head().Height > 0 {
 		r.spread.Owner.NoteRestart(!r.signing.Signer.Record().NoVoids)
 	}
@@ -72,15 +73,17 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
+	r.Poll.Step()
 	r.noteHoldings()
 	r.signing.Step()
 	r.News.Step()
 	if r.basis.Jobs.Err() == nil && r.startUp() {
 		r.Mandates.Step()
-		r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
+		r.followPace()
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.Height.Set, r.Orphans.Carry.Progress().Path))
 		r.Orphans.Step()
 		r.Progress.NoteOwnPace()
+		r.hearEarlyProposals()
 		r.Courier.CheckRebuiltBodies()
 		if r.Upkeep.HasRoomForBlocks() && r.Tree.InMesh() {
 			r.Vote.Step()
@@ -111,6 +114,13 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	return r.basis.Clock.Take(), r.basis.Jobs.Err()
 }
 
+// followPace passes on how quickly blocks may come, and how quickly they do.
+func (r *Replica) followPace() {
+	r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
+	r.basis.Chain.MeasureTempo(r.basis.BlockInterval())
+	r.Peers.SetTempo(r.basis.Chain.Tempo())
+}
+
 // startUp comes first in a Step, so that the Durable lane saves its marks ahead of any signature that they allow.
 // It reports whether the rest of the replica can run.
 func (r *Replica) startUp() bool {
@@ -130,6 +140,7 @@ func (r *Replica) startUp() bool {
 			r.basis.Clock.Reached(r.basis.Now().Add(pauseNoticed / 2))
 			return false
 		}
+		r.Poll.Begin()
 	}
 	r.Ready.Step()
 	return true

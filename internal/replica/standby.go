@@ -60,5 +60,11 @@ func (r *Replica) TakeOver(lease *signer.Lease, challenge chain.Hash) {
 func (r *Replica) voter() chain.Key { return cmp.Or(r.cfg.StandsByFor, r.basis.Self) }
 
 func (r *Replica) noteHoldings() {
-	r.signing.NoteHoldings(signer.Holdings{Entries: r.basis.Anchor.Len(), Noted: r.feed.Noted()})
+	r.signing.NoteHoldings(signer.Holdings{Entries: r.basis.Anchor.Len(), Noted: r.feed.Noted(), Fork: r.basis.Anchor.Fork(), Kept: r.Poll.Kept(), Roll: r.feed.Roll()})
+}
+
+// acknowledge is signed by a call that first tells any signer what the node holds.
+func (r *Replica) acknowledge() {
+	r.noteHoldings()
+	r.cfg.Env.Acknowledge(r.Poll.Holding())
 }

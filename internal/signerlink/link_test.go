@@ -130,7 +130,7 @@ func BenchmarkCalls(b *testing.B) {
 	b.Run("statement", func(b *testing.B) {
 		r := serve(b, disk.NewMemory())
 		for b.Loop() {
-			must.Get(r.lease.Sign(statement.Of("kestrel/bulletin/v1", []chain.Hash{chainID, {}}, 1)))
+			must.Get(r.lease.Sign(statement.Of("kestrel/bulletin/v2", []chain.Hash{chainID, {}}, 1)))
 		}
 	})
 }

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/cancel-calls-paid-rows-cancelled/README.md) has the steps.
+**How it showed.** Its script, `payers/cancel-calls-paid-rows-cancelled`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** The cancel joined each spelling's outcomes, and matched no rows.
 

@@ -1,6 +1,6 @@
 # An expired conversion strands its revoked orders
 
-**Found by** a tester, a model, by reading. **Open.**
+**Found by** a tester, a model, by reading. **Mended** among honest proposers.
 
 **How it shows.** A key's conversion and its first orders are revoked together. The holder returns after the conversion has expired, and before the orders do. They can't enter without a conversion, and a new one bars them.
 
@@ -17,4 +17,10 @@ The second row also hits the supplied wallets, when a key's first order is revok
 
 **Not built.** If an expired conversion could enter, a proof that it was `dropped` would be false. [The replay](../replay.md) could let any conversion of the key admit its certified orders. But a new conversion proves each earlier order `converted` for good, and a wallet that has that proof renews the order, which would then pay twice. Or the order could convert the key by itself, at the nonce that the revoked conversion names. The batch would have to carry that conversion as evidence, or a hostile old set could convert any key that had ever signed an order, and so end its nonce payments.
 
-**Test.** `TestOpenANewConversionBarsTheOrdersOfAnExpiredOne` is expected to fail.
+**Fix.** Every attempt above tried to rescue the order after the reset, when it is too late. Owners and proposers now keep a plain order of a key that has paid by nonce waiting until their final state shows the conversion. A reset can then revoke the order, but never the conversion under it.
+
+**Cost.** A wallet that does not wait by itself waits for finality and up to one more block, once for each key. While the anchor is down, a key that has just converted can't pay by orders. Each plain order of a key that once paid by nonce costs a look-up in the final state, which was not measured.
+
+**What is left.** This is no rule of validity, since voters learn at different times what is final, and one on a loan may know little of it. So a hostile proposer can still include an order that a wallet has signed too early. So can an honest one, if the order was in a run before its key's first nonce payment.
+
+**Tests.** `TestAnOrderWaitsUntilItsKeysConversionIsFinal`. `TestOpenALiarLetsAnOrderInBeforeItsConversionIsFinal` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** An undated order needs a count of all the key's payments. The wallet's register keeps only 1,000 of its own dated orders, since it is rewritten whole for each order.
 
-**Fix.** None, and the history records no attempt. An archive or a waiver ends the block.
+**Fix.** The wallet counts nothing now: [the ledger keeps an undated order's record](../typescript-transactions.md).
 
-**Test.** `TestOpenManyDatedOrdersBlockUndatedOnes`.
+**Test.** "a lasting order needs no history, however many dated ones came before" in `TestTheWalletsStories`. It replaces `TestOpenManyDatedOrdersBlockUndatedOnes`.

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/nfd-cancel-locks-nonce-payroll/README.md) has the steps.
+**How it showed.** Its script, `payers/nfd-cancel-locks-nonce-payroll`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** Paid rows under another spelling ended every run.
 

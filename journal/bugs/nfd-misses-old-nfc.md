@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/nfd-misses-old-nfc/README.md) has the steps.
+**How it showed.** Its script, `payers/nfd-misses-old-nfc`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** The run signed in NFD, and never stopped the plain name.
 

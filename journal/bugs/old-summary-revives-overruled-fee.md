@@ -1,6 +1,6 @@
 # After an upgrade, an overruled fee was charged, and nodes differed on the rules
 
-**Found by** a tester, a model, on the real programs. It wrote two scripts: this one, and `old-summary-splits-nodes-on-rules`.
+**Found by** a tester, a model, on the real programs. It wrote two scripts: this one, and `old-summary-splits-nodes-on-rules`. They paid on protocol 7, so they went with that wallet, and are in release `3a79a525`.
 
 **How it showed.** On `babb51e`, a mistaken fee of 50 was repaired, behind a distant change, and a summary then covered all three. After the upgrade the anchor began the mistake, while nodes told wallets that it could never apply. A node that started from that summary also listed other past changes than one with the entries, so a wallet with one of each could pay no payroll.
 

@@ -30,6 +30,19 @@ The second rule was a wrong guess. A proposer with a backlog names runs as soon 
 
 **Options that were not built.** Sending each winner to all validators, as voids go, lets 1,024 free posts cost an owner among 150 about 24 MB a block. Sending it as an ordinary offer needs no new message, but a stale offer of the older payment would then look the same.
 
-**What is left.** A stand-in that needs a ration spends its owner's, and waits if none is left, so the older payment can then pay. Otherwise batches would skip it and all its sender's later payments, and a client could waste an owner's credit with no fee.
+**What was left.** A stand-in that needs a ration spends its owner's, and waited if none was left, so the older payment could then pay. Otherwise batches would skip it and all its sender's later payments, and a client could waste an owner's credit with no fee.
 
 **Tests.** `TestANewerRivalBeatsOneThatIsInARun`, which was the open bug's test, `TestAProposerTakesOnlySoundStandInsFromARunsOwner`, `TestAStandInWinsInABatchThatIsSentWhole` and `TestARivalStandsInForAPaymentInARunWhileItsOwnerHasTheRation`.
+
+## An empty place
+
+**Fix.** The owner now sends such a rival as *withheld*. The proposer lists its nonce in the part, and voters skip the older payment. A batch that is sent whole drops from each run whatever its stand-ins have ousted. It had let the older one in whenever the proposer's own ration refused the newer.
+
+| Option | Why it lost |
+|---|---|
+| Send it as a stand-in with no ration | It would use what the batch allows that owner, so free overdrafts would pass the line, and other senders' would be skipped. |
+| Withdraw the run | One free post would waste every sender's payments in it. |
+
+**Cost.** The sender's later payments in runs are skipped, for no fee. So its next payment needs a ration even if it is covered, and an owner that loses a chain of over 16 turns wary for a minute. A payer could already make it wary for one fee. The waste was bounded by reasoning, and not measured.
+
+**Tests.** `TestAnOlderRivalStaysOutWhileTheNewerWaitsForARation` replaces the open bug's test, which saw only the pool. `TestASpoiledRunCostsItsSenderARation` and `TestASpoiledChainMakesItsOwnerWary` hold the bounds.

@@ -16,4 +16,17 @@ It would also have mended only a part. A nonce payment shows no date and holds u
 
 **Fix for orders.** That patch's wait, with [the replay's](../replay.md) bound of five minutes. Nodes now also ask the old set's nodes for their reports after a carry, so the wait ends as soon as those are back.
 
-**Tests.** `TestAnOrderThatIsSentAgainWaitsForTheOldSet`. `TestOpenAResentNoncePaymentFailsBeforeItsHolderReturns` is expected to fail.
+**Why nonce payments stay open.** Take a sender with a payment that its balance does not cover, and a covered one at the next nonce. Both are posted after a reset, and no node of the old set is heard.
+
+- In one run they are new, and the old set stays silent. New payments may be held up for 35 s at most, so the first must fail by then.
+- In the other they had paid on the old fork, and a holder returns after a minute. The first must not fail.
+
+For that minute the new set gets the same bytes in both. The only date is the expiry, which the signer chooses freely within the hour.
+
+| Attempt | Result |
+|---|---|
+| [Both wait, as an order does](../alternatives/uncovered-nonce-payments-wait-for-holders.patch) | In the simulator a new, covered payment behind an overdraft took 296 s, against 0.27 s without the patch. Any old set could cause that by its silence, for every sender that overdraws. |
+| Wait only while no later nonce is there | Not built. A new overdraft would still get no result for five minutes, and a resent chain would still fail. |
+| The resend brings its old receipt | Not built. It would tell the runs apart for a program that is changed to send it, but such a program can pay by orders or transactions, which are safe. |
+
+**Tests.** `TestAnOrderThatIsSentAgainWaitsForTheOldSet`, and `TestASilentOldSetHoldsUpNoPaymentBehindAnOverdraft`, which the patch fails. `TestOpenAResentNoncePaymentFailsBeforeItsHolderReturns` is expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/row-cancel-misses-tied-spelling/README.md) has the steps.
+**How it showed.** Its script, `payers/row-cancel-misses-tied-spelling`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** Two seals of one second each won, for different devices.
 

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/run-ignores-own-cancel-in-other-spelling/README.md) has the steps.
+**How it showed.** Its script, `payers/run-ignores-own-cancel-in-other-spelling`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** The run moved to another spelling, and left its cancel behind.
 

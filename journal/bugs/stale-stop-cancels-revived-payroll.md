@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/stale-stop-cancels-revived-payroll/README.md) has the steps.
+**How it showed.** Its script, `payers/stale-stop-cancels-revived-payroll`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** A run looked for an unfinished cancel under only one spelling.
 

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, on real processes.
 
-**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/ts-padded-name-comes-back/README.md) has the steps.
+**How it showed.** Its script, `payers/ts-padded-name-comes-back`, went with the wallet that it drove, and is in release `3a79a525`.
 
 **Cause.** The wallet went on under a booked name that no other device looks up.
 

@@ -19,7 +19,10 @@ import (
 // maxAnswer bounds what a node can make a client read. No honest answer comes near it.
 const maxAnswer = 8 << 20
 
-var ErrLongAnswer = fmt.Errorf("its answer is over %d MiB", maxAnswer>>20)
+// A longAnswer is the one kind that can.
+type longAnswer interface{ MostBytes() int }
+
+var ErrLongAnswer = errors.New("its answer is too long")
 
 // Call asks one node once. held is how long the node was told that it may hold its answer.
 func (s *Set) Call(ctx context.Context, url string, held time.Duration, body, into any) error {
@@ -39,7 +42,7 @@ func (s *Set) Ask(ctx context.Context, url string, held time.Duration, body, int
 }
 
 func (s *Set) AskOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
-	ctx, watchdog, stop := s.watch(ctx, held, body)
+	ctx, watchdog, stop := s.watch(ctx, held)
 	defer stop()
 	response, covers, err := s.Open(ctx, url, body)
 	if err != nil {
@@ -53,8 +56,8 @@ func (s *Set) AskOnce(ctx context.Context, url string, held time.Duration, body,
 // Open gets a URL, or posts body to it, and returns the answer if that is a success on this chain.
 func (s *Set) Open(ctx context.Context, url string, body any) (*http.Response, api.Coverage, error) {
 	method, text, contentType := http.MethodGet, []byte(nil), "application/json"
-	if bulk, isBulk := body.(bulkBody); isBulk {
-		method, text, contentType = http.MethodPost, bulk, api.BulkType
+	if bulk, isBulk := body.(Bulk); isBulk {
+		method, text, contentType = http.MethodPost, bulk.Body, bulk.Type
 	} else if body != nil {
 		method = http.MethodPost
 		text, _ = json.Marshal(body) // payments always encode
@@ -110,11 +113,15 @@ func decode(response *http.Response, into any) error {
 		_, err := io.ReadFull(response.Body, raw)
 		return err
 	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer+1))
+	most := maxAnswer
+	if long, isLong := into.(longAnswer); isLong {
+		most = long.MostBytes()
+	}
+	text, err := io.ReadAll(io.LimitReader(response.Body, int64(most)+1))
 	if err != nil {
 		return err
-	} else if len(text) > maxAnswer {
-		return ErrLongAnswer
+	} else if len(text) > most {
+		return fmt.Errorf("%w: it is over %d MiB", ErrLongAnswer, most>>20)
 	}
 	// Only an answer that set nothing is read twice, since pages are large.
 	if err := json.Unmarshal(text, into); err != nil || !reflect.ValueOf(into).Elem().IsZero() {

@@ -35,3 +35,12 @@ func (c *clocks) note(node string, response *http.Response) {
 	others := slices.DeleteFunc(c.readings, func(r reading) bool { return r.node == node })
 	c.readings = slices.Insert(others, 0, reading{node, date, time.Now()})
 }
+
+func (c *clocks) heard() (nodes []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.readings {
+		nodes = append(nodes, r.node)
+	}
+	return nodes
+}

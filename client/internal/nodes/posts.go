@@ -2,40 +2,27 @@ package nodes
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 )
 
-// PostAll returns one node's answer to each payment.
-func (s *Set) PostAll(ctx context.Context, node string, payments []*chain.Payment) (all []api.Outcome, err error) {
-	for most := len(payments); len(all) < len(payments); {
-		part, began := payments[len(all):min(len(all)+min(most, s.posts.at(node)), len(payments))], time.Now()
-		body := make(bulkBody, 0, len(part)*chain.PaymentSize)
-		for _, p := range part {
-			body = p.Append(body)
-		}
-		var answer api.BulkAnswer
-		err := s.Call(ctx, node+"/v1/payments", api.NewSenderHold(s.Genesis), body, &answer)
-		if s.posts.tooLarge(node, len(part), err) {
-			most = len(part) / 2
-			continue
-		}
-		if s.posts.timed(len(part), time.Since(began), s.Patience) && HasCode(err, api.CodeBadRequest) {
-			err = Plain(err) // the node gave up on the body, and a smaller one may arrive
-		}
-		if busy := Overload(err); busy != nil { // so that the parts before it are waited for
-			return append(all, slices.Repeat([]api.Outcome{{Error: busy}}, len(payments)-len(all))...), nil //nolint:nilerr // it is in each outcome
-		} else if err != nil {
-			return nil, err
-		}
-		outcomes, err := answer.Outcomes(len(part))
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, outcomes...)
+// longestUpload is how long a node waits for a request's body. A step can't be made smaller for a slow link.
+const longestUpload = 15 * time.Second
+
+// A Bulk is payments or transactions in their binary form, which is posted as it is.
+type Bulk struct {
+	Type string
+	Body []byte
+}
+
+// PostBulk returns one node's answer to each of so many payments or transactions.
+func (s *Set) PostBulk(ctx context.Context, url string, bulk Bulk, count int) ([]api.Outcome, api.Coverage, error) {
+	var answer api.BulkAnswer
+	covers, err := s.AskOnce(ctx, url, longestUpload, bulk, &answer)
+	if err != nil {
+		return nil, covers, err
 	}
-	return all, nil
+	outcomes, err := answer.Outcomes(count)
+	return outcomes, covers, err
 }

@@ -3,6 +3,7 @@ package nodes
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -68,6 +69,29 @@ func Plain(err error) error {
 
 // ErrRefused marks a refusal that enough nodes share.
 var ErrRefused = errors.New("refused")
+
+// refusals sorts the errors of a call's nodes.
+type refusals struct {
+	refusers          []string
+	said, abstentions []error
+}
+
+func (r *refusals) add(node string, err error) {
+	if Lacks(err) || isStranger(err) {
+		r.abstentions = append(r.abstentions, err)
+	} else if Refused(err) {
+		r.said, r.refusers = append(r.said, err), append(r.refusers, node)
+	}
+}
+
+func (r *refusals) verdict(s *Set) error {
+	if s.Enough(r.refusers) {
+		return fmt.Errorf("%w: %w", ErrRefused, Commonest(r.said))
+	} else if len(r.abstentions) == len(s.URLs) {
+		return fmt.Errorf("%w: %w", ErrRefused, fullest(r.abstentions))
+	}
+	return nil
+}
 
 // Failures is the error of several nodes, with a line for each cause.
 type Failures []failure

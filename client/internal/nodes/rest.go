@@ -16,9 +16,15 @@ type rest struct {
 
 func (r Rests) Note(node string, busy *api.Error) {
 	if busy != nil {
-		wait := time.Duration(min(busy.RetryAfterMS, LongestHold.Milliseconds())) * time.Millisecond
-		r[node] = rest{busy, time.Now().Add(wait)}
+		r[node] = rest{busy, time.Now().Add(retryAfter(busy))}
 	}
+}
+
+func retryAfter(busy *api.Error) time.Duration {
+	if busy == nil {
+		return 0
+	}
+	return time.Duration(min(busy.RetryAfterMS, LongestHold.Milliseconds())) * time.Millisecond
 }
 
 // Check returns the node's last 429, while that still holds.

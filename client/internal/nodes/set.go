@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -40,13 +39,12 @@ type link struct {
 	names   sync.Map
 	clocks  clocks
 	depths  depths
-	posts   postSizes
+	hedging *hedging
 }
 
 // New calls nobody yet.
 func New(g *chain.Genesis, urls []string, witnesses int, patience time.Duration, web *http.Client) *Set {
-	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}}
-	l.posts.uplink.Store(api.MaxBulkPayments)
+	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}, hedging: newHedging()}
 	return &Set{link: l, URLs: urls, Witnesses: witnesses}
 }
 

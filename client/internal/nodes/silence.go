@@ -34,10 +34,7 @@ type watchdog struct {
 }
 
 // watch returns the context of a call whose answer may take held longer to begin.
-func (s *Set) watch(ctx context.Context, held time.Duration, body any) (context.Context, watchdog, func()) {
-	if bulk, isBulk := body.(bulkBody); isBulk {
-		held += s.Patience * time.Duration(len(bulk)/uploadPerPatience)
-	}
+func (s *Set) watch(ctx context.Context, held time.Duration) (context.Context, watchdog, func()) {
 	ctx, end := context.WithTimeout(ctx, held+s.LongestStay(ctx))
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(held+s.Patience, func() { cancel(silentFor(s.Patience)) })
@@ -54,9 +51,6 @@ func (b watchedBody) Read(p []byte) (int, error) {
 	b.silence.Reset(b.patience)
 	return b.ReadCloser.Read(p)
 }
-
-// A bulkBody is payments in their binary form, which is posted as it is.
-type bulkBody []byte
 
 // UploadTime is how long a slow link may take to send some addresses.
 func (s *Set) UploadTime(addresses []chain.Key) time.Duration {

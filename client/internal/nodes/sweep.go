@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,14 @@ func (s *Set) HearClocks(ctx context.Context) {
 	}
 }
 
+// Recently is a time that has just passed by the nodes' clocks. It asks for them if it has heard too few.
+func (s *Set) Recently(ctx context.Context) time.Time {
+	if !s.Enough(s.clocks.heard()) {
+		s.HearClocks(ctx)
+	}
+	return s.Now().Add(-ClockSlack)
+}
+
 // Grace is how long a second opinion is waited for. It is far over a round trip, and keeps one that hangs cheap.
 func (s *Set) Grace() time.Duration { return s.Patience / 6 }
 
@@ -70,8 +79,7 @@ func (s *Set) Grace() time.Duration { return s.Patience / 6 }
 // chain, is no witness of what the others have, so it takes all of them to refuse in that way.
 func (s *Set) Sweep(ctx context.Context, try func(node string) error) error {
 	var failed Failures
-	var refusals, abstentions []error
-	var refusers []string
+	var refused refusals
 	first := s.first.Load()
 	for i := range uint64(len(s.URLs)) {
 		node := s.URLs[(first+i)%uint64(len(s.URLs))]
@@ -81,29 +89,21 @@ func (s *Set) Sweep(ctx context.Context, try func(node string) error) error {
 			return nil
 		}
 		failed.Add(node, err)
-		if Lacks(err) || isStranger(err) {
-			abstentions = append(abstentions, err)
-		} else if Refused(err) {
-			refusals, refusers = append(refusals, err), append(refusers, node)
-		}
+		refused.add(node, err)
 		if ctx.Err() != nil {
 			s.first.CompareAndSwap(first, first+i+1) // or calls too short to get past the first nodes would never reach the others
 			return failed
 		}
 	}
-	if s.Enough(refusers) {
-		return fmt.Errorf("%w: %w", ErrRefused, Commonest(refusals))
-	}
-	if len(abstentions) == len(s.URLs) {
-		return fmt.Errorf("%w: %w", ErrRefused, fullest(abstentions))
-	}
-	return failed
+	return cmp.Or(refused.verdict(s), error(failed))
 }
+
+const firstPause = 50 * time.Millisecond
 
 // Retry repeats try until it succeeds, is refused, or ctx ends. The pauses grow to a second.
 func Retry(ctx context.Context, try func() error) error {
 	var last error
-	for wait := 50 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+	for wait := firstPause; ; wait = min(2*wait, time.Second) {
 		err := try()
 		if err == nil || errors.Is(err, ErrRefused) {
 			return err

@@ -1,6 +1,16 @@
 // The account's final payments, from the chain. A browser that has lost its orders still shows these.
 
-import { type Client, formatAddress, type Hex, isConversion, isExit, kindOf, type Proven } from "../src/index.js";
+import {
+  type Client,
+  formatAddress,
+  type Hex,
+  isConversion,
+  isExit,
+  kindOf,
+  type Proven,
+  type ProvenPosting,
+  transferIn,
+} from "../src/index.js";
 import { amountText, element } from "./forms.js";
 
 const perPage = 10;
@@ -22,11 +32,21 @@ export class History {
   async refresh(): Promise<void> {
     const query = { newestFirst: true, limit: this.#limit };
     const signal = AbortSignal.timeout(patienceMs);
-    const { rows, more, fromHeight } = await this.client.history(this.address, query, { signal });
-    const fees = await this.client.feesOf(rows, { signal });
-    const lines = rows.map(
-      (row, i) => `${new Date(Number(row.place?.time)).toLocaleString()}: ${this.#describe(row, fees[i] ?? 0n)}`,
-    );
+    const [{ rows, fromHeight, ...payments }, postings] = await Promise.all([
+      this.client.history(this.address, query, { signal }),
+      this.client.postings(this.address, query, { signal }),
+    ]);
+    // A transaction's fee has a line of its own.
+    const plain = rows.filter(({ payment }) => payment.from === this.address && kindOf(payment) !== "transfer");
+    const fees = await this.client.feesOf(plain, { signal });
+    const all = [
+      ...rows.map((row) => ({ place: row.place, text: this.#describe(row, fees[plain.indexOf(row)]) })),
+      ...postings.rows.map((posting) => ({ place: posting.place, text: describePosting(posting) })),
+    ].sort(({ place: a }, { place: b }) => (a && b ? Number(b.seq - a.seq || b.index - a.index) : 0));
+    const more = payments.more || postings.more || all.length > this.#limit;
+    const lines = all
+      .slice(0, this.#limit)
+      .map(({ place, text }) => `${new Date(Number(place?.time)).toLocaleString()}: ${text}`);
     element("payments").replaceChildren(
       ...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })),
     );
@@ -35,12 +55,13 @@ export class History {
     element("pruned").hidden = more || fromHeight <= 1n;
   }
 
-  #describe({ payment, status }: Proven, charged: bigint): string {
-    const { from, to, amount, reference } = payment;
+  #describe({ payment, status }: Proven, charged?: bigint): string {
+    const { from, to, amount, reference } = { ...payment, ...transferIn(payment) };
     const sum = amountText(amount) + (reference ? ` with reference ${reference}` : "");
-    const fee = status === "final" ? `the fee of ${amountText(charged)}` : "nothing";
+    const fee = status === "final" ? `the fee of ${amountText(charged ?? 0n)}` : "nothing";
     if (kindOf(payment) === "deposit") return `received a deposit of ${sum}`;
     if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;
+    if (charged === undefined) return isExit(to) ? `withdrew ${sum}` : `paid ${sum} to ${formatAddress(to)}`;
     if (to === from && amount === 2n ** 64n - 1n) return "left a payroll's memo, which cost nothing";
     if (kindOf(payment) === "void") return `cancelled an order, which cost ${fee}`;
     if (kindOf(payment) === "stop")
@@ -50,4 +71,13 @@ export class History {
       ? `paid ${sum} to ${formatAddress(to)}, and ${fee}`
       : `had too little to pay ${sum} to ${formatAddress(to)}`;
   }
+}
+
+function describePosting({ fee, held, freed }: ProvenPosting): string {
+  const reserve = held
+    ? `, and reserved ${amountText(held)}`
+    : freed
+      ? `, and took ${amountText(freed)} from what it had reserved`
+      : "";
+  return `paid a fee of ${amountText(fee)}${reserve}`;
 }

@@ -1,52 +1,33 @@
-// The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
+// Pays and cancels the listed orders, and shows them. Every tab and reload shows the same list.
 
 import {
   type Account,
   Cancelled,
   type Client,
-  type Entry,
-  formatAddress,
+  Ended,
   GaveUp,
-  Held,
-  KeyReused,
-  kindOf,
-  type Order,
-  PaidOtherwise,
-  Unsettled,
+  MustMigrate,
+  type OrderOutcome,
   type Wallet,
 } from "../src/index.js";
-import { amountText, element, part } from "./forms.js";
-import {
-  type Action,
-  certifiedFork,
-  lacksAccount,
-  type Reuse,
-  remarksOn,
-  signingMs,
-  timeOf,
-  type View,
-  viewOf,
-} from "./views.js";
+import { amountText, element, messageOf, part } from "./forms.js";
+import { closedKept, type Entry, isClosed, List } from "./list.js";
+import { type Action, isWanted, lacksAccount, remarksOn, signingMs, type View, viewOf } from "./views.js";
 
 /** How long a call goes on before the page says what is in its way. */
 const patienceMs = 10_000;
 /** The buttons rest for this long after a click, since another may take that one's place before a second click. */
 const restMs = 1000;
 const forkEveryMs = 2000;
-/** The book lists at least this many closed orders. */
-const closedListed = 50;
 
 export class Orders {
-  /** How many calls this tab has under way for each key. */
-  readonly #working = new Map<string, number>();
+  readonly #list: List;
+  /** This tab's latest call for each order, while it runs. */
+  readonly #calls = new Map<string, { cancels: boolean; stop: AbortController }>();
   readonly #problems = new Map<string, unknown>();
   readonly #nextTry = new Map<string, number>();
   /** A row is made anew only when it changes, or it would lose the focus. */
   #rows = new Map<string, HTMLElement>();
-  /** What each cancel has cost. It is undefined while that is being asked. */
-  readonly #cancelFees = new Map<string, bigint | undefined>();
-  /** The fee in force, once that is known. */
-  fee?: bigint;
   #awaitsFunds = false;
   #resting = false;
   #fork = 0n;
@@ -55,23 +36,19 @@ export class Orders {
   constructor(
     private readonly client: Client,
     private readonly wallet: Wallet,
-  ) {}
+  ) {
+    this.#list = new List(`example/${client.genesis.chainID}/${wallet.address}`);
+  }
 
-  /** Waits only for a certificate, which the book then shows in every tab. The rest is left to refresh. */
-  pay(order: Order & { key: string }): Promise<unknown> {
-    const call = async (signal: AbortSignal): Promise<unknown> => {
-      const awaitedFunds = this.#awaitsFunds;
-      try {
-        return await this.wallet.pay(order, "committed", { signal });
-      } catch (error) {
-        // A named order needs a final account, and that wait is no node's fault.
-        const waits = error instanceof GaveUp && (awaitedFunds || this.#awaitsFunds);
-        if (!waits || (await this.wallet.order(order.key))?.state !== "recorded") throw error;
-        return call(AbortSignal.timeout(signingMs));
-      }
-    };
-    localStorage.removeItem(this.#lockOf(order.key)); // A cancel that was never sent can't come too late.
-    return this.#work(order.key, call, signingMs);
+  /** Returns once the list has the order. From then on the list answers for it. */
+  async enter(order: Pick<Entry, "key" | "to" | "amount" | "reference">): Promise<void> {
+    const entry: Entry = { ...order, state: "unsent", askedAt: Date.now() };
+    // With the lock, no tab shows it as one that nobody is sending.
+    await navigator.locks.request(this.#lockOf(entry), { mode: "shared" }, async () => {
+      await this.#list.add(entry);
+      void this.#work(entry, signingMs);
+    });
+    await this.refresh();
   }
 
   /** Takes the nodes' latest word of the wallet's account. */
@@ -81,28 +58,19 @@ export class Orders {
     for (const [key, problem] of this.#problems) if (exists && lacksAccount(problem)) this.#problems.delete(key);
   }
 
-  /** Shows the book, and sees through whatever may have been sent, since the tab that sent it may have closed. */
-  async refresh(): Promise<void> {
-    const entries = await this.wallet.orders();
-    for (const { key, state, payment } of entries) {
-      if (!["sent", "cancelling", "lapsed"].includes(state) || this.#working.get(key)) continue;
-      if (performance.now() < (this.#nextTry.get(key) ?? 0)) continue;
-      this.#nextTry.set(key, performance.now() + patienceMs);
-      if (state === "lapsed") {
-        // Another device may have paid it. This only looks, and the row says as much if it fails.
-        if (payment) this.wallet.settle(payment, "final", { signal: AbortSignal.timeout(patienceMs) }).catch(() => {});
-        continue;
-      }
-      void this.#work(key, async (signal) => {
-        if (state === "cancelling" || !payment) return this.wallet.cancel(key, { signal });
-        await this.wallet.settle(payment, "committed", { signal }); // Only what a call waits for gets into the book.
-        return this.wallet.settle(payment, "final", { signal });
-      });
+  /** Shows the list, and sees through whatever may have been sent, since its tab may have closed. It reports whether any order is open. */
+  async refresh(): Promise<boolean> {
+    const entries = await this.#list.read();
+    for (const entry of entries.filter((entry) => !isClosed(entry) && (entry.state !== "unsent" || entry.cancelAsked))) {
+      const call = this.#calls.get(entry.key);
+      const isDue = call ? entry.cancelAsked && !call.cancels : performance.now() >= (this.#nextTry.get(entry.key) ?? 0);
+      if (isDue) void this.#work(entry, patienceMs);
     }
-    if (entries.some((entry) => certifiedFork(entry) !== undefined)) this.#watchForReset();
-    // A call holds its lock from before it records an order, so the locks are read after the book.
+    if (entries.some(({ state }) => state === "committed")) this.#watchForReset();
+    // A call holds its lock from before it lists an order, so the locks are read after the list.
     const { held = [] } = await navigator.locks.query();
     this.#show(entries.toReversed(), new Set(held.map(({ name }) => name)));
+    return !entries.every(isClosed);
   }
 
   #watchForReset(): void {
@@ -117,40 +85,68 @@ export class Orders {
   }
 
   /** Every tab sees who holds it, and the browser frees it when a tab closes. */
-  #lockOf = (key: string) => `kestrel-order/${this.wallet.address}/${key}`;
+  #lockOf = ({ key }: Entry) => `kestrel-order/${this.wallet.address}/${key}`;
 
-  /** Returns the call's error, if it has one. */
-  async #work(key: string, call: (signal: AbortSignal) => Promise<unknown>, limitMs = patienceMs): Promise<unknown> {
-    this.#working.set(key, (this.#working.get(key) ?? 0) + 1);
-    try {
-      await navigator.locks.request(this.#lockOf(key), { mode: "shared" }, () => call(AbortSignal.timeout(limitMs)));
-      this.#problems.delete(key);
-      return undefined;
-    } catch (error) {
-      // The book keeps only the ledger's terms.
-      if (error instanceof KeyReused) localStorage.setItem(`reused/${this.#lockOf(key)}`, "terms");
-      if (error instanceof PaidOtherwise) localStorage.setItem(`reused/${this.#lockOf(key)}`, "date");
-      if (error instanceof Held || error instanceof Cancelled) this.#problems.delete(key);
-      else this.#problems.set(key, error instanceof Unsettled ? error.cause : error);
-      return error;
-    } finally {
-      this.#working.set(key, (this.#working.get(key) ?? 1) - 1);
-    }
+  async #work(entry: Entry, limitMs: number): Promise<void> {
+    const [{ key }, call] = [entry, { cancels: !!entry.cancelAsked, stop: new AbortController() }];
+    this.#calls.get(key)?.stop.abort();
+    this.#calls.set(key, call);
+    this.#nextTry.set(key, performance.now() + patienceMs);
+    const advance = async (): Promise<unknown> => {
+      const awaitedFunds = this.#awaitsFunds;
+      return this.#advance(entry, AbortSignal.any([call.stop.signal, AbortSignal.timeout(limitMs)])).catch((error: unknown) => {
+        if (error instanceof Cancelled)
+          return this.#list.change(key, () => ({ state: "cancelled", id: undefined, time: undefined }));
+        if (error instanceof Ended)
+          return this.#list.change(key, () => ({ state: "refused", remark: messageOf(error), id: undefined }));
+        // An order needs a final account, and that wait is no node's fault.
+        return error instanceof GaveUp && (awaitedFunds || this.#awaitsFunds) && !call.stop.signal.aborted
+          ? advance()
+          : Promise.reject(error);
+      });
+    };
+    const problem = await navigator.locks
+      .request(this.#lockOf(entry), { mode: "shared" }, advance)
+      .catch((error: unknown) => error);
+    if (call.stop.signal.aborted) return;
+    this.#calls.delete(key);
+    this.#problems.set(key, problem);
+    if (lacksAccount(problem) || problem instanceof MustMigrate)
+      await this.#list.change(key, ({ state }) => (state === "unsent" ? { cancelAsked: false } : {}));
   }
 
-  #act(order: Entry, action: Action): Promise<unknown> {
-    const { key, match } = order;
-    this.#problems.delete(key);
+  async #advance(entry: Entry, signal: AbortSignal): Promise<void> {
+    const [{ wallet }, { key, to, amount, reference }] = [this, entry];
+    const order = { key, to, amount, reference };
+    const note = ({ state, id, block, place }: OrderOutcome) =>
+      this.#list.change(key, () =>
+        state === "paid" || state === "cancelled" || state === "committed"
+          ? { state, id, fork: block.fork, time: place?.time }
+          : {},
+      );
+    if (entry.cancelAsked) {
+      const outcome = await wallet.cancel(order, { signal });
+      // What beat the cancel may have had other terms.
+      return note(outcome.state === "paid" ? await wallet.outcome(order, { signal }) : outcome);
+    }
+    if (!isWanted(entry)) return note(await wallet.outcome(order, { signal }));
+    const onSending = (_: string, [id]: string[]) =>
+      this.#list.change(key, (now) => {
+        if (now.cancelAsked) throw new Error("it is being cancelled");
+        return now.state === "committed" ? {} : { state: "sent", id };
+      });
+    const outcome = entry.state === "committed" ? undefined : await wallet.pay(order, "committed", { signal, onSending });
+    if (outcome) await note(outcome);
+    if (outcome?.state !== "paid") await note(await wallet.pay(order, "final", { signal, onSending }));
+  }
+
+  async #act(entry: Entry, action: Action): Promise<void> {
+    const wish = action === "Cancel" ? { cancelAsked: true } : { askedAt: Date.now() };
+    this.#problems.delete(entry.key);
     this.#rest(true);
     setTimeout(() => this.#rest(false), restMs);
-    if (action === "Cancel") {
-      localStorage.setItem(this.#lockOf(key), "cancel"); // The book forgets a cancel that loses.
-      return this.#work(key, (signal) =>
-        this.wallet.cancel(order.state === "held" ? { ...order, ifHeld: "pay" } : key, { signal }),
-      );
-    }
-    if (action === "Pay anyway") return this.pay({ ...order, ifHeld: "pay" });
-    return this.pay(action === "That was this order" ? { ...order, ifHeld: "skip", accept: match } : order);
+    await this.#list.change(entry.key, () => wish);
+    await this.#work({ ...entry, ...wish }, entry.state === "unsent" ? signingMs : patienceMs);
   }
 
   #rest(resting: boolean): void {
@@ -158,31 +154,20 @@ export class Orders {
     for (const button of element("orders").querySelectorAll("button")) button.disabled = resting;
   }
 
-  #feeFor({ key, state, outcome }: Entry): bigint | undefined {
-    if (state !== "cancelled") return this.fee;
-    if (outcome?.status === "final" && !this.#cancelFees.has(key)) {
-      this.#cancelFees.set(key, undefined);
-      void this.client.feesOf([outcome]).then(
-        ([fee]) => this.#cancelFees.set(key, fee),
-        () => this.#cancelFees.delete(key),
-      );
-    }
-    return this.#cancelFees.get(key);
-  }
-
   #show(entries: Entry[], locks: Set<string | undefined>): void {
     const rows = new Map<string, HTMLElement>();
     for (const entry of entries) {
-      const name = this.#lockOf(entry.key);
-      const facts = { working: locks.has(name), cancelAsked: name in localStorage, awaitsFunds: this.#awaitsFunds };
-      const reuse = `reused/${name}` in localStorage ? localStorage.getItem(`reused/${name}`) || "terms" : undefined;
-      const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.#feeFor(entry) });
-      const shown = entry.outcome?.place ? entry.outcome.payment : entry.payment;
-      const id = shown ? `${kindOf(shown) === "void" ? "Cancel" : "Payment"} ${this.client.idOf(shown)}` : "";
+      const problem = this.#problems.get(entry.key);
+      const view = viewOf(entry, {
+        working: locks.has(this.#lockOf(entry)),
+        awaitsFunds: this.#awaitsFunds,
+        fork: this.#fork,
+        problem,
+      });
       const remarks = {
-        id,
-        time: timeOf(entry),
-        ...remarksOn(entry, this.#problems.get(entry.key), reuse as Reuse | undefined, facts.cancelAsked),
+        id: entry.id ? `${entry.state === "cancelled" ? "Cancel" : "Transaction"} ${entry.id}` : "",
+        time: entry.time && isClosed(entry) ? `in a block at ${new Date(Number(entry.time)).toLocaleString()}` : "",
+        ...remarksOn(entry, problem),
       };
       const gist = JSON.stringify([entry.key, view, remarks]);
       rows.set(gist, this.#rows.get(gist) ?? this.#row(entry, view, remarks));
@@ -192,14 +177,14 @@ export class Orders {
     for (const [i, row] of [...rows.values()].entries())
       if (list.children[i] !== row) list.insertBefore(row, list.children[i] ?? null);
     this.#rows = rows;
-    element("older").hidden = entries.length < closedListed;
+    element("older").hidden = entries.length < closedKept;
   }
 
   #row(entry: Entry, [state, detail, ...actions]: View, remarks: Record<string, string>): HTMLElement {
     const row = element<HTMLTemplateElement>("row").content.firstElementChild?.cloneNode(true) as HTMLElement;
-    const named = entry.key.startsWith("auto-") || /^[0-9a-f]{64}$/.test(entry.key) ? "" : `named ${entry.key}`;
+    const named = /^auto-\d/.test(entry.key) ? "" : `named ${entry.key}`;
     const reference = `${entry.reference ? `with reference ${entry.reference}` : ""} ${named}`;
-    const texts = { amount: amountText(entry.amount), to: formatAddress(entry.to), reference, state, detail, ...remarks };
+    const texts = { amount: amountText(entry.amount), to: entry.to, reference, state, detail, ...remarks };
     row.dataset.state = entry.state;
     for (const [name, text] of Object.entries(texts)) part(row, name).textContent = text;
     for (const action of actions) {

@@ -1,21 +1,21 @@
 // A wallet's page: the balance, a form that records orders, and their list.
 
 import {
-  alike,
   type Client,
   checkKey,
+  exportBook,
   formatAddress,
+  hasPast,
   type LedgerRules,
-  needsConversion,
   parseAddress,
   Unknown,
   Wallet,
 } from "../src/index.js";
 import { amountText, element, messageOf, onSubmit, parseWhole, part } from "./forms.js";
 import { History } from "./history.js";
+import { equalIsOpen } from "./list.js";
 import { Orders } from "./orders.js";
 import { lock, setUp } from "./setup.js";
-import { adviceOn } from "./views.js";
 
 const refreshMs = 500;
 const balanceMs = 5000;
@@ -35,15 +35,15 @@ function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
       `it has no checksum in its capital letters, and ${doubt}, so a slip would go unnoticed. Get it from the payee with its capitals, or check every digit and enter ${formatAddress(address)}`,
     );
   }
+  // An ID holds the time, and the nodes' answers set a wrong clock right.
+  const knowsTime = hasAccount(client, wallet.address);
   onSubmit(element("pay"), async (field) => {
+    await knowsTime;
     const to = await field("to", readPayee);
     const amount = await field("amount", parseAmount);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
-    const key = (await field("order", parseName)) || wallet.newKey();
-    // No other tab may enter an order between the look at the book and the write to it.
-    await navigator.locks.request(`kestrel-entering/${wallet.address}`, () =>
-      enter(wallet, orders, key, { to, amount, reference }),
-    );
+    const name = await field("order", (text) => text.trim() && checkKey(text, "it")); // The field has no limit, since a name that is cut short is another.
+    await orders.enter({ key: name || wallet.newId(), to: formatAddress(to), amount, reference });
   });
 }
 
@@ -53,13 +53,6 @@ function parseAmount(text: string): bigint {
   return amount;
 }
 
-/** The field has no limit of its own, since a name that is cut short is another name. */
-function parseName(text: string): string {
-  const name = text.trim();
-  if (name) checkKey(name, "it");
-  return name;
-}
-
 /** Gives undefined if the nodes don't say. */
 const hasAccount = (client: Client, address: string) =>
   client.account(address, { signal: AbortSignal.timeout(balanceMs) }).then(
@@ -67,42 +60,19 @@ const hasAccount = (client: Client, address: string) =>
     () => undefined,
   );
 
-const equalIsOpen = "An equal order is still open below. Let it end or cancel it, or give both a reference of their own.";
-let refused: Parameters<typeof alike>[0] | undefined;
-
-/** Takes that refusal away once the other order has closed. */
-async function reviewRefusal(wallet: Wallet): Promise<void> {
-  const [terms, problem] = [refused, part(element("pay"), "problem")];
-  if (!terms || problem.textContent !== equalIsOpen || (await wallet.pending()).some((open) => alike(open, terms))) return;
-  if (terms === refused && problem.textContent === equalIsOpen) problem.textContent = "";
+/** Takes the refusal of an equal order away once no order is open. */
+async function refreshOrders(orders: Orders): Promise<void> {
+  const problem = part(element("pay"), "problem");
+  if (!(await orders.refresh()) && problem.textContent === equalIsOpen) problem.textContent = "";
 }
 
-/** Returns once the book has the order. From then on the list answers for it. */
-async function enter(
-  wallet: Wallet,
-  orders: Orders,
-  key: string,
-  terms: { to: string; amount: bigint; reference: bigint },
-): Promise<void> {
-  if ((await wallet.pending()).some((open) => alike(open, terms))) {
-    refused = terms;
-    throw new Error(equalIsOpen);
-  }
-  const known = await wallet.order(key);
-  if (known) throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, ${adviceOn(known)}`);
-  let ended: unknown;
-  void orders.pay({ key, ...terms, to: formatAddress(terms.to) }).then((error) => {
-    ended = error;
-  });
-  for (; ; await pause(50)) {
-    const error = ended;
-    if (await wallet.order(key)) return orders.refresh();
-    if (error) throw error;
-  }
+async function saveOldBook(client: Client, address: string): Promise<void> {
+  const href = URL.createObjectURL(new Blob([await exportBook(client, address)], { type: "application/json" }));
+  Object.assign(document.createElement("a"), { href, download: "book.json" }).click();
 }
 
 /** Each of these troubles is shown for as long as it lasts. */
-const troubles = { book: "", balance: "", history: "" };
+const troubles = { orders: "", oldBook: "", balance: "", history: "" };
 
 async function watched(what: keyof typeof troubles, heading: string, work: Promise<void>): Promise<void> {
   troubles[what] = await work.then(
@@ -130,7 +100,7 @@ async function showCommittedBalance(client: Client, address: string, orders: Ord
   const account = await client.account(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
   show("committed", `Committed, which a reset can undo: ${account ? amountText(account.committed.balance) : "not known now"}`);
   if (!account) return;
-  element("converting").hidden = !needsConversion(account.committed);
+  element("migrating").hidden = !hasPast(account.committed);
   orders.noteAccount(account);
 }
 
@@ -159,17 +129,16 @@ async function followBalance(client: Client, address: string, history: History, 
 }
 
 function feesText({ fee, opening_fee }: LedgerRules): string {
-  return amountText(fee) + (opening_fee ? `, or ${amountText(fee + opening_fee)} for a payee with no account,` : "");
+  return amountText(fee) + (opening_fee ? `, and ${amountText(opening_fee)} more for a name or a payee with no account,` : "");
 }
 
-async function followFees(client: Client, orders: Orders): Promise<void> {
+async function followFees(client: Client): Promise<void> {
   for (; ; await pause(feesMs)) {
     const rules = await client.rules().catch(() => undefined); // the balance's trouble says why
     if (!rules) continue;
     const changes = rules.toCome.map(
       (change) => ` It is ${feesText(change.rules)} from ${new Date(Number(change.date)).toLocaleString()}.`,
     );
-    orders.fee = rules.inForce.fee;
     show("fee", `The fee of ${feesText(rules.inForce)} comes on top.${changes.join("")}`);
   }
 }
@@ -181,16 +150,12 @@ const history = new History(client, wallet.address);
 element("more").onclick = () => void watched("history", noHistory, history.more());
 element("chain").textContent = client.genesis.name;
 element("address").textContent = formatAddress(wallet.address);
+element("export").onclick = () => void watched("oldBook", "The old book can't be read", saveOldBook(client, wallet.address));
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
 element("opened").hidden = false;
-void followFees(client, orders);
+void followFees(client);
 void followBalance(client, wallet.address, history, orders);
 void (async () => {
-  for (; ; await pause(refreshMs))
-    await watched(
-      "book",
-      "The orders can't be read",
-      orders.refresh().then(() => reviewRefusal(wallet)),
-    );
+  for (; ; await pause(refreshMs)) await watched("orders", "The orders can't be read", refreshOrders(orders));
 })();

@@ -2,7 +2,7 @@ import * as v from "valibot";
 import { type Chain, compare, floorNow, type Position } from "./chain.js";
 import { ensure, hasCode, Refusal, Unknown } from "./errors.js";
 import { type Nodes, retry } from "./failover.js";
-import { Watchdog, within } from "./http.js";
+import { Turns, Watchdog, within } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { verifyBalance } from "./proof.js";
 import { BalanceProof, type Hex, type Holding, States, toJSON, Uint } from "./shapes.js";
@@ -122,22 +122,30 @@ const addressesAtOnce = 4096;
 
 /** Returns all of some addresses but those that enough nodes say have an account. So a node that does not answer costs only caution. */
 export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: AbortSignal): Promise<Hex[]> {
-  const votes = addresses.map((address) => ({ address, has: [] as Node[], lacks: [] as Node[] }));
-  const hear = async (node: Node) => {
-    const undecided = votes.filter(({ has, lacks }) => !nodes.enough(has) && !nodes.enough(lacks));
-    for (let from = 0; from < undecided.length; from += addressesAtOnce) {
-      const some = undecided.slice(from, from + addressesAtOnce);
-      const body = JSON.stringify({ addresses: some.map(({ address }) => address) });
-      const answer = await node.ask("/v1/unopened", Unopened, signal, { body, heldMs: 0 }).catch(() => {});
-      if (!answer) break;
-      const lacking = new Set(answer.said.places.map(Number));
-      for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"].push(node);
-    }
+  const turns = new Turns(3);
+  const among = async (some: Hex[]) => {
+    const [body, lacking] = [JSON.stringify({ addresses: some }), new Map<Node, Set<number>>()];
+    const hear = (node: Node) =>
+      node.ask("/v1/unopened", Unopened, signal, { body }).then(
+        ({ said }) => lacking.set(node, new Set(said.places.map(Number))),
+        () => {},
+      );
+    const agree = (place: number, lacks: boolean) =>
+      nodes.enough([...lacking.keys()].filter((node) => lacking.get(node)?.has(place) === lacks));
+    const doubted = () => {
+      const places = nodes.enough(lacking.keys()) ? new Set([...lacking.values()].flatMap((places) => [...places])) : some.keys();
+      return [...places].filter((place) => !agree(place, false));
+    };
+    const doubt = (node: Node) => Number(!node.reachable) + Number(nodes.isOutpaced(node));
+    const inTurn = nodes.all.toSorted((a, b) => doubt(a) - doubt(b));
+    await Promise.all(inTurn.slice(0, nodes.witnesses).map(hear));
+    for (const node of inTurn.slice(nodes.witnesses)) if (!doubted().every((place) => agree(place, true))) await hear(node);
+    return doubted().flatMap((place) => some[place] ?? []);
   };
-  const reachable = nodes.all.filter((node) => node.reachable && !nodes.isOutpaced(node));
-  await Promise.all(reachable.slice(0, nodes.witnesses).map(hear));
-  for (const node of reachable.slice(nodes.witnesses)) await hear(node);
-  return votes.filter(({ has }) => !nodes.enough(has)).map(({ address }) => address);
+  const parts = Array.from({ length: Math.ceil(addresses.length / addressesAtOnce) }, (_, i) =>
+    turns.take(() => among(addresses.slice(i * addressesAtOnce, (i + 1) * addressesAtOnce))),
+  );
+  return (await Promise.all(parts)).flat();
 }
 
 type Sighting = Holding & Position & { node: Node };

@@ -1,26 +1,27 @@
-import { digest } from "./digest.js";
+import { digest, sumOf } from "./digest.js";
 import { Hash, type Hex, shaped } from "./shapes.js";
 import { inMainSubgroup } from "./subgroup.js";
 
 /** Writes an address for people to pass on, with a checksum in the case of its letters. */
 export function formatAddress(address: Hex): string {
-  return withChecksum(shaped(Hash, address));
+  const digits = shaped(Hash, address);
+  const sum = sumOf(checksumTag, [digits]);
+  return Array.from(digits, (digit, i) => (isCapital(sum, i) ? digit.toUpperCase() : digit)).join("");
 }
 
-/** Reports whether an address is spelled as formatAddress gives it. */
-export const hasChecksum = (text: string): boolean => text.trim().endsWith(withChecksum(digitsOf(text)));
+const [checksumTag, capitalA, smallA] = ["kestrel/address/v1", "A".charCodeAt(0), "a".charCodeAt(0)];
+const isCapital = (sum: Uint8Array, digit: number) => !!((sum[digit >> 3] ?? 0) & (128 >> (digit & 7)));
 
-function withChecksum(digits: Hex): string {
-  const [sum, codes] = [digest("kestrel/address/v1", [digits]), [] as number[]];
-  for (let i = 0, bits = 0; i < 64; i++, bits <<= 1) {
-    if (i % 32 === 0) bits = Number.parseInt(sum.slice(i / 4, i / 4 + 8), 16) | 0;
-    const code = digits.charCodeAt(i);
-    codes.push(code >= smallA && bits < 0 ? code - smallA + capitalA : code);
+/** Reports whether an address that digitsOf takes is spelled as formatAddress gives it. */
+export function hasChecksum(text: string): boolean {
+  const typed = text.trim().slice(-64);
+  const sum = sumOf(checksumTag, [typed]);
+  for (let i = 0; i < 64; i++) {
+    const code = typed.charCodeAt(i);
+    if (code >= capitalA && code < smallA !== isCapital(sum, i)) return false;
   }
-  return String.fromCharCode(...codes);
+  return true;
 }
-
-const [smallA, capitalA] = ["a".charCodeAt(0), "A".charCodeAt(0)];
 
 /** Reads a payee as a person gave it. It throws if the checksum fails, or if no seed gives such an address. */
 export function parseAddress(text: string): Hex {
@@ -33,7 +34,7 @@ export function parseAddress(text: string): Hex {
 export function readAddress(text: string): Hex {
   const address = digitsOf(text);
   const typed = text.trim().slice(-64);
-  if (typed !== address && typed !== address.toUpperCase() && typed !== withChecksum(address)) {
+  if (typed !== address && !hasChecksum(typed) && typed !== address.toUpperCase()) {
     throw new TypeError("the address fails the checksum in its capital letters, so it is mistyped");
   }
   if (isExit(address) || isKeyless(sourceMark, address))
@@ -50,7 +51,10 @@ function keyless(mark: Hex, name: Hex): Hex {
 }
 
 const isKeyless = (mark: Hex, address: Hex) =>
-  /^[0-9a-f]{64}$/.test(address) && address.startsWith(mark) && address === keyless(mark, address.slice(8));
+  typeof address === "string" &&
+  address.startsWith(mark) &&
+  /^[0-9a-f]{64}$/.test(address) &&
+  address === keyless(mark, address.slice(8));
 
 /** Returns the account that a withdrawal to an address pays. */
 export const exitOf = (address: Hex): Hex => keyless(exitMark, digest("kestrel/exit/v1", [shaped(Hash, address, "the address")]));
@@ -63,6 +67,7 @@ export const isSource = (address: Hex): boolean => isKeyless(sourceMark, address
 
 function digitsOf(text: string): Hex {
   if (typeof text !== "string") throw new TypeError(`an address is a string, not ${typeof text}`);
+  if (/^[0-9a-fA-F]{64}$/.test(text)) return text.toLowerCase();
   const digits = text.trim().replace(/^0x/i, "");
   const [stray] = /[^0-9a-f]/iu.exec(digits) ?? [];
   if (stray) throw new TypeError(`an address has only the digits 0 to 9 and a to f, and this one has "${stray}"`);

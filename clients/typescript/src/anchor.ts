@@ -80,17 +80,19 @@ export class Anchor {
   async check<P extends { anchored?: Entry | undefined }, T>(
     proof: P,
     signal: AbortSignal,
-    verify: (genesis: Genesis, proof: P) => T,
+    verify: (genesis: Genesis, proof: P) => Promise<T>,
   ): Promise<T> {
     const { anchored } = proof;
     if (anchored) await this.#learnKeys(signal);
     const key = this.keys.current;
     try {
-      return verify(this.#trust(), proof);
+      const verified = await verify(this.#trust(), proof);
+      ensure(!anchored || this.keys.current === key, unsigned); // It may have been replaced meanwhile.
+      return verified;
     } catch (error) {
       if (!anchored || messageOf(error) !== unsigned) throw error;
     }
-    if (!this.keys.all.some((old) => signedBy(this.#trust(old), anchored))) {
+    if (!(await Promise.all(this.keys.all.map((old) => signedBy(this.#trust(old), anchored)))).includes(true)) {
       this.#surveyedAt = never;
       await this.terms(signal).catch(() => {});
       ensure(this.keys.current !== key, unsigned);
@@ -167,9 +169,9 @@ export class Anchor {
     return within(signal, this.members.patience.ms, (signal) =>
       this.members.first(signal, async (get) => {
         const entry = fromJSON(Entry, await get(`/v1/first-proof?height=${height}&seq=${seq}`));
-        if (signedBy(this.#trust(), entry)) return entry;
+        if (await signedBy(this.#trust(), entry)) return entry;
         await this.#ask(get, signal, 0n, this.#last);
-        verifyEntry(this.#trust(), entry);
+        await verifyEntry(this.#trust(), entry);
         return entry;
       }),
     );
@@ -188,7 +190,7 @@ export class Anchor {
     }
     const restored = last && !continues(said, last) && (await this.#losesNothing(last, said, signal).catch(() => false));
     const line = this.keys.lineOf(said.handovers);
-    const terms = verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
+    const terms = await verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
     await this.keys.follow(line, signal);
     // Terms are worth no more than the nodes' word that their key still counts.
     this.#confirmedAt = isFresh(this.#surveyedAt) ? Math.min(askedAt, this.#surveyedAt) : askedAt;

@@ -2,7 +2,7 @@ import * as v from "valibot";
 import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { signed } from "./key.js";
+import { signedSlowly } from "./key.js";
 import { type Handover, Hash, type Hex } from "./shapes.js";
 import type { Store } from "./store.js";
 import { Text } from "./text.js";
@@ -55,7 +55,7 @@ export class AnchorKeys {
       const known = this.#all[line.length];
       ensure(!known || known === key, "the anchor's keys are not those that it showed before, so one of them may be stolen");
       ensure(
-        known || (!line.includes(key) && signed(from, hash, given) && signed(key, hash, taken)),
+        known || (!line.includes(key) && signedSlowly(from, hash, given) && signedSlowly(key, hash, taken)),
         `the hand-over to ${key} is not signed by this chain's anchor`,
       );
       line.push(key);

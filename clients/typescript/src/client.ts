@@ -15,10 +15,13 @@ import { Listing } from "./listing.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
 import { Patience } from "./patience.js";
+import { type PostingsPage, postingsAt } from "./postings.js";
 import type { Outcome, Proven } from "./proof.js";
-import { type Firmness, presentOutcome, Wait } from "./receipts.js";
-import { feesOf, presentRules, type Rules } from "./rules.js";
+import { checkFirmness, type Firmness, presentOutcome, Wait } from "./receipts.js";
+import { type Charged, feesOf, presentRules, type Rules } from "./rules.js";
+import { send } from "./sending.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import type { Transaction } from "./transaction.js";
 
 export interface Config {
   genesis: Genesis;
@@ -71,6 +74,8 @@ export class Client {
     const anchor = new Anchor(members, genesis, keys, nodes, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
     );
+    // Until some have been timed, a held call may take a block to commit, and one more to be final.
+    nodes.usualMs.set("committed", genesis.blockIntervalMs).set("final", 2 * genesis.blockIntervalMs);
     this.genesis = genesis;
     this.chain = {
       genesis,
@@ -116,7 +121,7 @@ export class Client {
   }
 
   idOf(payment: Payment): Hex {
-    return paymentID(this.genesis.chainID, checked(payment));
+    return paymentID(this.genesis.chainID, parsePayment(toJSON(payment)));
   }
 
   /** Returns the final balance with a proof. It needs the anchor, which says how recent the proof must be. */
@@ -140,8 +145,8 @@ export class Client {
     return presentRules(this.chain, signalOf(options));
   }
 
-  /** Returns all the fees that each of some final or dropped payments was charged. They are proven. */
-  async feesOf(outcomes: Proven[], options: CallOptions = {}): Promise<bigint[]> {
+  /** Returns all the fees that each of some final or dropped payments was charged. A transaction's are with its first transfer. */
+  async feesOf(outcomes: Charged[], options: CallOptions = {}): Promise<bigint[]> {
     return feesOf(this.chain, outcomes, signalOf(options));
   }
 
@@ -168,20 +173,31 @@ export class Client {
 
   /** Returns a page of the anchored payments to and from an account, each proven, from enough nodes' lists. It throws Unknown if the cursor is pruned. */
   async history(account: Hex, query: HistoryQuery = {}, options: CallOptions = {}): Promise<HistoryPage> {
-    const [{ chain }, address, signal, { cursor, limit = 100 }] = [
-      this,
-      shaped(Hash, account, "the address"),
-      signalOf(options),
-      query,
-    ];
-    if (cursor) placeOfCursor(cursor);
-    if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
-    const listing = new Listing(chain, address, { ...query, limit });
+    const signal = signalOf(options);
+    const listing = new Listing(this.chain, shaped(Hash, account, "the address"), checkedQuery(query));
     return retry(signal, () => listing.read(signal)).catch((error: unknown) => {
       throw error instanceof Unknown
         ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
         : error;
     });
+  }
+
+  /** Returns a page of the fees and holds of an account's anchored transactions, each proven, from one node's list. */
+  async postings(account: Hex, query: Omit<HistoryQuery, "sentOnly"> = {}, options: CallOptions = {}): Promise<PostingsPage> {
+    const [{ chain }, address, asked, signal] = [
+      this,
+      shaped(Hash, account, "the address"),
+      checkedQuery(query),
+      signalOf(options),
+    ];
+    return retry(signal, () => chain.nodes.sweep(signal, (node) => postingsAt(chain, node, address, asked, signal)));
+  }
+
+  /** Sends a transaction that was signed from a wallet's draft, until it is proven that firm. After any error, go by its order's outcome. */
+  async submit(transaction: Transaction, want: Firmness, options: CallOptions = {}): Promise<Proven> {
+    checkFirmness(want);
+    const [{ chain }, signal] = [this, signalOf(options)];
+    return retry(signal, () => chain.nodes.race(signal, (visit) => send(chain, visit, transaction, want)));
   }
 
   /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */
@@ -193,20 +209,14 @@ export class Client {
     ).untilProven();
   }
 
-  /**
-   * Sends a payment, and sends it again elsewhere, until its outcome is proven that firm. Check its status.
-   * A Refusal means that no node took it in this call. After any other error it may yet pay, or may have paid:
-   * settle the same payment again, and never sign a new one for the same debt.
-   */
-  async settle(payment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
-    const wish = { id: this.idOf(payment), payment: checked(payment), want, onChange: options.onChange };
-    return new Wait(this.chain, wish, signalOf(options)).untilProven();
-  }
-
   /** Yields the chain's events and an account's, until the signal ends or the loop is left. */
   events(address: Hex, options: CallOptions = {}): AsyncGenerator<ChainEvent> {
     return events(this.chain, shaped(Hash, address, "the address"), options.signal ?? new AbortController().signal);
   }
 }
 
-const checked = (payment: Payment): Payment => parsePayment(toJSON(payment));
+function checkedQuery({ limit = 100, ...query }: HistoryQuery): HistoryQuery & { limit: number } {
+  if (query.cursor) placeOfCursor(query.cursor);
+  if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
+  return { ...query, limit };
+}

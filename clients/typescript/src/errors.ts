@@ -1,5 +1,3 @@
-import type { Payment } from "./shapes.js";
-
 /** An error that asking again at once would not mend, so it ends a call. */
 export class Lasting extends Error {}
 
@@ -11,6 +9,8 @@ export class Refusal extends Lasting {
     message: string,
     /** The first block that the node keeps. It can't speak for those before. */
     readonly firstHeight = 1n,
+    /** The ledger's code, if it is the ledger that does not take a transaction. */
+    readonly refusal = "",
   ) {
     super(`${code.slice(0, 40)}: ${message.slice(0, 400)}`);
   }
@@ -21,9 +21,12 @@ export class Unknown extends Lasting {
   override name = "Unknown";
 }
 
-/** The order may have paid, in history that no listed node keeps, so it is not signed. Ask for the same order again with an archive. */
+/** The order may have paid, in history that no listed node keeps. Ask for the same order again with an archive. */
 export class NeedsArchive extends Unknown {
   override name = "NeedsArchive";
+  constructor(key: string, cause: Unknown) {
+    super(`only an archive can tell how ${JSON.stringify(key)} ended: ${cause.message}`, { cause });
+  }
 }
 
 /** The call's signal ended it, and the message says what each node last answered. A payment that was sent may yet pay. */
@@ -31,82 +34,80 @@ export class GaveUp extends Error {
   override name = "GaveUp";
 }
 
-/** The order has a payment whose outcome is not known. Ask for the same key again, or cancel it: a new order could pay twice. */
+/** The order may have paid, or may yet. Ask for the same key again, or cancel it: a new order could pay twice. */
 export class Unsettled extends Error {
   override name = "Unsettled";
   constructor(
-    readonly payment: Payment,
+    readonly key: string,
     cause: unknown,
-    readonly key: string,
+    gist = "may have paid, or may yet",
   ) {
-    super(`the payment may have paid, or may yet: ${messageOf(cause)}`, { cause });
+    super(`the order ${JSON.stringify(key)} ${gist}: ${messageOf(cause)}`, { cause });
   }
 }
 
-/** A payment by nonce, from before the key's conversion, may have been this order. Pay or cancel it again, with ifHeld. */
-export class Held extends Lasting {
-  override name = "Held";
+/** The balance does not cover the order, which stays open. Add money and ask for the same key again, or cancel it. */
+export class NoFunds extends Unsettled {
+  override name = "NoFunds";
+  constructor(key: string, cause: unknown) {
+    super(key, cause, "needs more money, and stays open until it is paid or cancelled");
+  }
+}
+
+/** A proof shows that the order won't be paid under its key. */
+export class Ended extends Lasting {
   constructor(
     readonly key: string,
-    /** Such a payment that no order owns: the one with this key's salt, or else the newest with this payee and amount. */
-    readonly match: Payment | undefined,
-    /** How many of the key's nonce payments could not be compared, at least. */
-    readonly unseen: bigint,
-    /** The other like payments, oldest first. */
-    readonly older: Payment[],
-    remedy: string,
+    how: string,
   ) {
-    const others = older[0] ? `, and ${older.length} older, from nonce ${older[0].nonce} on` : "";
-    const hidden = unseen ? `${unseen} of this key's payments by nonce can't be compared, and one may have been this order` : "";
-    const like = match && `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know${others}`;
-    const advice = match
-      ? 'give ifHeld "skip" and accept the one that was this order, or "pay"'
-      : `${remedy}, or give ifHeld "pay"`;
-    const why = [like, hidden].filter(Boolean).join("; ");
-    super(
-      why
-        ? `${why}; ${advice} if none was`
-        : "the payment that was accepted or has this key's salt is not like this order, or is another order's",
-    );
+    super(`the key ${JSON.stringify(key)} ${how}`);
   }
 }
 
-/** The order has been cancelled, and its key is spent. */
-export class Cancelled extends Error {
+export class Cancelled extends Ended {
   override name = "Cancelled";
-  constructor(readonly key: string) {
-    super(`the order ${JSON.stringify(key)} has been cancelled; a new order needs a new key`);
+  constructor(key: string) {
+    super(key, "has been cancelled; a new order needs a new key");
   }
 }
 
-/** The key belongs to an order with other terms, another date or other padding. */
-export class KeyReused extends Error {
+/** The key belongs to an order with other terms or another date. Never try it again: that pays once the ledger forgets the date. */
+export class KeyReused extends Ended {
   override name = "KeyReused";
-  constructor(
-    readonly key: string,
-    { to, amount, reference, placed }: Partial<Pick<Payment, "to" | "amount" | "reference">> & { placed?: Date },
-  ) {
-    const date = placed ? `placed at ${placed.toISOString()}` : "with no date";
-    const terms = to ? ` of ${amount} to ${to} with reference ${reference},` : "";
-    super(`the key ${JSON.stringify(key)} is already an order${terms} ${date}`);
+  constructor(key: string, other: string) {
+    super(key, `is already an order ${other}`);
   }
 }
 
-/** The order is cancelled, but its key has paid with another date or other padding. */
-export class PaidOtherwise extends Error {
-  override name = "PaidOtherwise";
-  constructor(paid: KeyReused) {
-    super(`the cancel has ended only an order that never paid; ${paid.message}, and that has paid`, { cause: paid });
+/** An earlier release's plain payments may have paid the order, and the ledger does not know. */
+export class OldOrder extends Ended {
+  override name = "OldOrder";
+}
+
+export class MustMigrate extends Lasting {
+  override name = "MustMigrate";
+  constructor() {
+    super("this key has made plain payments, which may have paid the order, so run `kestrel wallet migrate` for it once");
+  }
+}
+
+/** The ledger has no record of the payroll that is to be corrected. */
+export class NoOrder extends Lasting {
+  override name = "NoOrder";
+}
+
+/** A corrected sheet lacks a row that has paid, so that row may be in it in another form. */
+export class PayrollChanged extends Lasting {
+  override name = "PayrollChanged";
+  constructor(name: string, { to, amount, reference }: { to: string; amount: bigint; reference: bigint }) {
+    super(
+      `${JSON.stringify(name)} has paid ${amount} to ${to} with reference ${reference}; keep that row in the sheet as it was`,
+    );
   }
 }
 
 export const hasCode = (error: unknown, ...codes: string[]): error is Refusal =>
   error instanceof Refusal && codes.includes(error.code);
-
-/** An answer that is longer than a client reads. */
-export class LongAnswer extends Error {}
-
-export const isTooLarge = (error: unknown): boolean => error instanceof LongAnswer || hasCode(error, "too_large");
 
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 

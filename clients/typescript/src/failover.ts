@@ -7,16 +7,17 @@ const readingLastsMs = 60_000;
 
 const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
 /** A payment that gets one of these may have entered before the node's history begins. */
-export const spent = ["nonce_used", "order_closed", "key_converted"];
+const spent = ["nonce_used", "order_closed", "key_converted"];
 /** These refuse the caller, and so say nothing of the call. */
 const stranger = ["wrong_chain", "unauthorized"];
 /** These say only what one node lacks, so they are no witness of what the others have. */
 const abstaining = ["not_found", "gone", ...stranger, ...spent];
 
-/** Repeats an attempt until it succeeds, fails for good, or the signal ends. The pauses grow to the second that a busy node asks for. */
+/** Repeats an attempt until it succeeds, fails for good, or the signal ends. Attempts begin ever further apart, up to a second. */
 export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
   let last: unknown;
   for (let pause = 50; !signal.aborted; pause = Math.min(2 * pause, 1000)) {
+    const began = performance.now();
     try {
       return await attempt();
     } catch (error) {
@@ -24,7 +25,7 @@ export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): 
       // An attempt that was cut short says less.
       if (!signal.aborted || !last) last = error;
     }
-    await sleep(pause * (1 + Math.random() / 2), signal);
+    await sleep(Math.max(pause * (1 + Math.random() / 2) - (performance.now() - began), 0), signal);
   }
   throw new GaveUp(`gave up${last ? `, after:\n${messageOf(last)}` : ""}`, { cause: signal.reason });
 }
@@ -32,10 +33,26 @@ export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): 
 const linesOf = (failures: Map<Node, unknown>) =>
   [...failures].map(([node, error]) => `  ${node.url}: ${messageOf(error)}`).join("\n");
 
+/** A Visit is one attempt at one node. */
+export interface Visit {
+  node: Node;
+  /** It also ends once another node's attempt has succeeded. */
+  signal: AbortSignal;
+  /** Awaits a request. If that takes much longer than its kind usually does, the next node's attempt begins beside this one. */
+  timed<T>(kind: string, request: Promise<T>): Promise<T>;
+}
+
+const hedgeAfterMs = 300;
+/** Early attempts are few, so that they can't double the load on nodes that are all slow. */
+const [mostHedges, hedgesPerCall] = [10, 0.1];
+
 /** Nodes are those that a client may ask, and how many must agree on what has no proof. */
 export class Nodes {
   /** Later calls start at the node that last worked. */
   #first = 0;
+  #hedges = mostHedges;
+  /** How long each kind of request has lately taken. */
+  readonly usualMs = new Map<string, number>();
 
   constructor(
     readonly all: Node[],
@@ -73,11 +90,54 @@ export class Nodes {
     return node.drips && this.all.some(({ reachable, drips }) => reachable && !drips);
   }
 
+  #inTurn(): Node[] {
+    const all = [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)];
+    return all.sort((a, b) => Number(this.isOutpaced(a)) - Number(this.isOutpaced(b)));
+  }
+
+  /** Is sweep, but waits for no silent node. An error that lasts and is no node's refusal ends it at once. */
+  race<T>(parent: AbortSignal, attempt: (visit: Visit) => Promise<T>): Promise<T> {
+    const [waiting, failures, over] = [this.#inTurn(), new Map<Node, unknown>(), new AbortController()];
+    this.#hedges = Math.min(this.#hedges + hedgesPerCall, mostHedges);
+    return new Promise<T>((resolve, reject) => {
+      let running = 0;
+      const timed = async <R>(kind: string, request: Promise<R>) => {
+        const [began, usualMs] = [performance.now(), this.usualMs.get(kind) ?? 0];
+        const timer = setTimeout(() => this.#hedges >= 1 && visitNext() && this.#hedges--, usualMs + hedgeAfterMs);
+        const answer = await request.finally(() => clearTimeout(timer));
+        this.usualMs.set(kind, 0.75 * usualMs + 0.25 * (performance.now() - began));
+        return answer;
+      };
+      const fail = (node: Node, error: unknown) => {
+        failures.set(node, error);
+        running--;
+        if (error instanceof Lasting && !(error instanceof Refusal)) return reject(error);
+        // Or calls that are too short to get past the first nodes would never reach the others.
+        if (parent.aborted) this.startAt(waiting[0] ?? node);
+        const verdict = this.verdict(failures);
+        if (!visitNext() && (!running || verdict instanceof Refusal))
+          reject(parent.aborted ? new Error(linesOf(failures)) : verdict);
+      };
+      const visitNext = (): boolean => {
+        const signal = AbortSignal.any([parent, over.signal]);
+        const node = signal.aborted ? undefined : waiting.shift();
+        if (!node) return false;
+        running++;
+        const succeed = (result: T) => {
+          if (!over.signal.aborted) this.startAt(node);
+          resolve(result);
+        };
+        attempt({ node, signal, timed }).then(succeed, (error: unknown) => fail(node, error));
+        return true;
+      };
+      if (!visitNext()) reject(parent.reason);
+    }).finally(() => over.abort());
+  }
+
   /** Tries each node once, until one succeeds. */
   async sweep<T>(signal: AbortSignal, attempt: (node: Node) => Promise<T>): Promise<T> {
     const failures = new Map<Node, unknown>();
-    const inTurn = [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)];
-    for (const node of inTurn.sort((a, b) => Number(this.isOutpaced(a)) - Number(this.isOutpaced(b)))) {
+    for (const node of this.#inTurn()) {
       try {
         const result = await attempt(node);
         this.startAt(node);
@@ -98,7 +158,7 @@ export class Nodes {
   verdict(failures: Map<Node, unknown>): Error {
     const refusals = [...failures.values()].filter((e) => e instanceof Refusal).filter((e) => !passing.includes(e.code));
     const firm = refusals.filter((e) => !abstaining.includes(e.code));
-    const sharing = (refusal: Refusal) => firm.filter((e) => e.code === refusal.code).length;
+    const sharing = (refusal: Refusal) => firm.filter((e) => e.code === refusal.code && e.refusal === refusal.refusal).length;
     const [commonest] = firm.toSorted((a, b) => sharing(b) - sharing(a));
     const refusers = this.all.filter((node) => firm.some((refusal) => refusal === failures.get(node)));
     if (commonest && this.enough(refusers)) return commonest;

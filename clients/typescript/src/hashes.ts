@@ -46,6 +46,15 @@ export function merkleRoot(leaf: Hex, index: bigint, path: Hex[]): Hex {
   );
 }
 
+/** Returns the root above all of a tree's leaves, and the path of each. */
+export function merklePaths(leaves: Hex[]): { root: Hex; paths: Hex[][] } {
+  const levels: Hex[][] = [];
+  let level = leaves;
+  for (; level.length > 1; level = level.flatMap((left, i, all) => (i % 2 ? [] : digest("\x01", [left, all[i + 1] ?? zero]))))
+    levels.push(level);
+  return { root: level[0] ?? zero, paths: leaves.map((_, i) => levels.map((nodes, depth) => nodes[(i >> depth) ^ 1] ?? zero)) };
+}
+
 /** Returns the root above leaves whose indexes rise. The siblings that they don't give come level by level, from left to right. */
 export function merkleJoin(leaves: { index: bigint; hash: Hex }[], count: bigint, siblings: Hex[]): Hex | undefined {
   let [level, used] = [leaves.map(({ index, hash }) => ({ index: Number(index), hash })), 0];

@@ -37,6 +37,10 @@ const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolea
 
 export const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
+export const cursorAt = (seq: bigint, index: bigint, batch: string): string => `${seq}-${index}-${batch.slice(0, 16)}`;
+export const cursorOf = ({ place }: Pick<Proven, "place">): string =>
+  cursorAt(place?.seq ?? 0n, place?.index ?? 0n, place?.batch ?? "");
+
 export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
   const [, seq, index] = /^(\d{1,20})-(\d{1,10})-[0-9a-f]{16}$/.exec(cursor) ?? [];
   if (!seq || !index) throw new TypeError("the cursor is not the next of a page");
@@ -53,7 +57,7 @@ export async function proveListed(chain: Chain, node: Node, listed: ListedRow[],
 /** Returns one node's page. The rows whose IDs the caller already knows are left out. */
 export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
   const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
-  const wanted = `version=2&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
+  const wanted = `version=3&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
   const { said, covers } = await node.ask(
     `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
     Page,

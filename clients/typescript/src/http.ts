@@ -1,10 +1,7 @@
-// Requests that a browser sends without a preflight unless they have an API key, and that no server can hold up or flood.
+// Requests that a browser sends without a preflight unless they have an API key or a payroll, and that no server can hold up or flood.
 
-import { ensure, GaveUp, LongAnswer } from "./errors.js";
+import { ensure, GaveUp } from "./errors.js";
 import { checkMayHaveKey } from "./inclear.js";
-
-/** No honest answer comes near it. */
-const maxAnswer = 8 << 20;
 
 /** Bounds what one node can cost by answering a little at a time. */
 export const staysInPatiences = 10;
@@ -72,15 +69,41 @@ export function orGiveUp<T>(work: Promise<T>, signal: AbortSignal, what: string)
   });
 }
 
+/** Turns let only so many calls run at once. */
+export class Turns {
+  readonly #waiting: (() => void)[] = [];
+
+  constructor(private free: number) {}
+
+  get areTaken(): boolean {
+    return !this.free;
+  }
+
+  async take<T>(call: () => Promise<T>): Promise<T> {
+    if (this.free) this.free--;
+    else await new Promise<void>((resolve) => this.#waiting.push(resolve));
+    try {
+      return await call();
+    } finally {
+      const next = this.#waiting.shift();
+      if (next) next();
+      else this.free++;
+    }
+  }
+}
+
 /** Ends early, and quietly, with the signal. */
 export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
   orGiveUp(new Promise<void>((resolve) => setTimeout(resolve, ms)), signal, "a pause").catch(() => {});
 
+/** JSON, or transactions in binary. */
+export type Body = string | Uint8Array<ArrayBuffer>;
+
 /** Gets a path, or posts the body to it. A server must not be able to send its clients anywhere else. */
-export async function request(server: Server, path: string, signal: AbortSignal, body: string | null = null): Promise<Response> {
+export async function request(server: Server, path: string, signal: AbortSignal, body: Body | null = null): Promise<Response> {
   if (server.headers.Authorization) await orGiveUp(checkMayHaveKey(server.url), signal, "its address");
   const response = await fetch(server.url + path, {
-    headers: server.headers,
+    headers: { ...server.headers, ...(body instanceof Uint8Array && { "Content-Type": "application/vnd.kestrel.transactions" }) },
     method: body ? "POST" : "GET",
     body,
     signal,
@@ -102,12 +125,13 @@ export async function* chunksOf(response: Response): AsyncGenerator<string> {
   }
 }
 
-export async function textOf(response: Response, onChunk?: () => void): Promise<string> {
+/** No honest answer comes near the default limit. */
+export async function textOf(response: Response, onChunk?: () => void, mostBytes = 8 << 20): Promise<string> {
   let text = "";
   for await (const chunk of chunksOf(response)) {
     text += chunk;
     onChunk?.();
-    if (text.length > maxAnswer) throw new LongAnswer("its answer is over 8 MiB");
+    ensure(text.length <= mostBytes, `its answer is over ${mostBytes >> 20} MiB`);
   }
   return text;
 }

@@ -2,41 +2,42 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { Hash, type Hex, shaped } from "./shapes.js";
 
-/** A Signer holds an Ed25519 key. One that calls WebCrypto can keep the key from the page's own scripts. */
+/** A Signer holds an Ed25519 key, perhaps in WebCrypto or on a device. It may take its time, and throws if it declines. */
 export interface Signer {
   readonly address: Hex;
-  sign(id: Uint8Array<ArrayBuffer>): Uint8Array | Promise<Uint8Array>;
-  /** Is used for a payroll, whose rows are otherwise signed one after the other. */
-  signMany?(ids: Uint8Array<ArrayBuffer>[]): Promise<Uint8Array[]>;
+  sign(hash: Uint8Array<ArrayBuffer>): Uint8Array | Promise<Uint8Array>;
 }
 
 /** Returns 32 bytes that nobody can guess. */
 export const newSeed = (): Hex => bytesToHex(randomBytes(32));
 
-/** Returns the key of a seed, as a key file without a passphrase gives it. */
-export function signerOf(seed: Hex): Signer {
-  const secret = hexToBytes(shaped(Hash, seed, "the seed"));
-  const sign = (id: Uint8Array) => ed25519.sign(id, secret);
-  let imported: Promise<CryptoKey | undefined> | undefined;
-  const signMany = async (ids: Uint8Array<ArrayBuffer>[]) => {
-    // WebCrypto is ten times as fast, but insecure pages have none, and older browsers lack the curve.
-    imported ??= crypto.subtle?.importKey("pkcs8", concatBytes(pkcs8, secret), "Ed25519", false, ["sign"]).catch(() => undefined);
-    const key = await imported;
-    return key ? Promise.all(ids.map(async (id) => new Uint8Array(await crypto.subtle.sign("Ed25519", key, id)))) : ids.map(sign);
-  };
-  return { address: bytesToHex(ed25519.getPublicKey(secret)), sign, signMany };
-}
+/** WebCrypto is ten times as fast, but insecure pages have none, and older browsers lack the curve. */
+const platformKey = async (format: "raw" | "pkcs8", bytes: Uint8Array<ArrayBuffer>, use: KeyUsage) =>
+  crypto.subtle?.importKey(format, bytes, "Ed25519", false, [use]).catch(() => undefined);
 
 /** What goes before a seed, by RFC 8410. */
 const pkcs8 = hexToBytes("302e020100300506032b657004220420");
 
-export async function signAll(signer: Signer, ids: Hex[], signal: AbortSignal): Promise<Hex[]> {
-  if (signer.signMany && ids.length > 1) return (await signer.signMany(ids.map(hexToBytes))).map(bytesToHex);
-  const signatures: Hex[] = [];
-  for (const id of ids) if (!signal.aborted) signatures.push(bytesToHex(await signer.sign(hexToBytes(id))));
-  return signatures;
+/** Returns the key of a seed, as a key file without a passphrase gives it. */
+export function signerOf(seed: Hex): Signer {
+  const secret = hexToBytes(shaped(Hash, seed, "the seed"));
+  const imported = platformKey("pkcs8", concatBytes(pkcs8, secret), "sign");
+  return {
+    address: bytesToHex(ed25519.getPublicKey(secret)),
+    async sign(hash) {
+      const key = await imported;
+      return key ? new Uint8Array(await crypto.subtle.sign("Ed25519", key, hash)) : ed25519.sign(hash, secret);
+    },
+  };
 }
 
-/** Checks a signature under ZIP-215, as validators do. WebCrypto would refuse some that they accept. */
-export const signed = (key: Hex, hash: Hex, signature: Hex): boolean =>
+/** Checks a signature under ZIP-215, as validators do. */
+export const signedSlowly = (key: Hex, hash: Hex, signature: Hex): boolean =>
   ed25519.verify(hexToBytes(signature), hexToBytes(hash), hexToBytes(key), { zip215: true });
+
+/** Is signedSlowly. All that WebCrypto accepts passes ZIP-215 too, but it refuses some that do, so only its yes counts. */
+export async function signed(key: Hex, hash: Hex, signature: Hex): Promise<boolean> {
+  const imported = await platformKey("raw", hexToBytes(key), "verify");
+  const checking = imported && crypto.subtle.verify("Ed25519", imported, hexToBytes(signature), hexToBytes(hash));
+  return (await checking?.catch(() => false)) || signedSlowly(key, hash, signature);
+}

@@ -1,15 +1,18 @@
 // What a payment's nonce and expiry say of it, and what an account's nonce says of its key: see docs/ledger-bytes.md.
 
-import type { Holding, Payment } from "./shapes.js";
+import { digest, hexOf } from "./digest.js";
+import { zero } from "./hashes.js";
+import { type Hex, type Holding, maxUint64, type Payment } from "./shapes.js";
 
 export type Unsigned = Omit<Payment, "signature">;
 
 const orderKinds = ["order", "void", "stop", "spare"] as const;
 const anchorKinds = ["change", "deposit", "claim", "opening"] as const;
-/** A wallet may sign only the first four kinds. */
-export type Kind = "nonce" | (typeof orderKinds)[number] | (typeof anchorKinds)[number] | "unknown";
+const spareKinds = ["spare", "transaction", "posting"] as const;
+export type Kind = "nonce" | (typeof orderKinds | typeof anchorKinds | typeof spareKinds)[number] | "transfer" | "unknown";
 
-const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
+export const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
+const [depositNonce, spareNonces, spareNumbers] = [anchorNonces + (1n << 48n), orderNonces + (3n << 49n), 1n << 41n];
 const saltMask = (1n << 53n) - (1n << 32n);
 export const orderLifeSeconds = 1200n;
 
@@ -23,14 +26,18 @@ export const conversionKey: OrderKey = 0n;
 export const inSeries = (key: OrderKey): boolean => key / numbers >= seriesFlag;
 export const stopKeyOf = (key: OrderKey): OrderKey => key - (key % numbers);
 export const formatKey = (key: OrderKey): string => `${key / numbers}-${key % numbers}`;
+export const packKey = (key: OrderKey): Hex => hexOf(key / numbers, 3) + hexOf(key % numbers, 7);
 
 export function kindOf({ nonce }: Pick<Payment, "nonce">): Kind {
   if (nonce < anchorNonces) return "nonce";
+  if (nonce > depositNonce && nonce >> 48n === depositNonce >> 48n) return "transfer";
+  if (nonce >= spareNonces && nonce < spareNonces + numbers)
+    return spareKinds[Number((nonce - spareNonces) / spareNumbers)] ?? "spare";
   if (nonce < orderNonces) return anchorKinds[Number((nonce - anchorNonces) >> 48n)] ?? "unknown";
   return orderKinds[Number((nonce - orderNonces) / numbers)] ?? "unknown";
 }
 
-/** Nobody signs such an entry, and it pays no fee. */
+/** Nobody signs such an entry, and it pays no fee of its own. */
 export const isByAnchor = ({ nonce }: Unsigned): boolean => nonce >= anchorNonces && nonce < orderNonces;
 
 export const namesOrder = (p: Unsigned): boolean => ["order", "void", "stop"].includes(kindOf(p));
@@ -43,22 +50,57 @@ export const saltOf = ({ expires }: Unsigned): bigint => (expires & saltMask) >>
 export const sinceOf = (p: Unsigned): bigint => (expiryOf(p) > orderLifeSeconds ? expiryOf(p) - orderLifeSeconds : 0n);
 export const keyOf = (p: Unsigned): OrderKey => saltOf(p) * numbers + (p.nonce % numbers);
 
-/** Returns the two fields by which a payment names an order. */
-export const naming = (kind: "order" | "void" | "stop", key: OrderKey, since: bigint) => ({
-  nonce: orderNonces + BigInt(orderKinds.indexOf(kind)) * numbers + (key % numbers),
-  expires: ((key / numbers) << 32n) + since + orderLifeSeconds,
+/** Returns a transaction's first entry, whose ID is the transaction's. Only a dated order gives its key. */
+export const leadOf = (envelopeHash: Hex, step: number, expiry: bigint, key: OrderKey): Unsigned => ({
+  from: zero,
+  to: envelopeHash,
+  amount: 0n,
+  nonce: spareNonces + spareNumbers + BigInt(step),
+  expires: ((key / numbers) << 32n) + expiry,
+  reference: key % numbers,
 });
+
+/** Returns the transaction and the whole reference of a row that is a transfer. The row's ID covers them with only 51 bits. */
+export function transferIn(row: Payment): { transaction: Hex; reference: bigint } | undefined {
+  const [whole, transaction] = [row.signature.slice(0, 64), row.signature.slice(64)];
+  const [reference, check] = [BigInt(`0x${whole}`), digest("kestrel/transfer/v1", [transaction, whole])];
+  const holds = row.expires === ((BigInt(`0x${check.slice(0, 16)}`) % (1n << 53n)) | (3n << 30n));
+  const isShown = row.reference === (reference > maxUint64 ? 0n : reference);
+  return kindOf(row) === "transfer" && holds && isShown ? { transaction, reference } : undefined;
+}
+
+/** A Posting is what a transaction did to an account's balance, besides its transfers. */
+export interface Posting {
+  transaction: Hex;
+  account: Hex;
+  fee: bigint;
+  /** The rise and the fall of the money that the account has reserved. */
+  held: bigint;
+  freed: bigint;
+}
+
+/** The row's ID covers all that this returns. */
+export function postingIn(row: Payment): Posting | undefined {
+  const [account, transaction] = [row.signature.slice(0, 64), row.signature.slice(64)];
+  if (kindOf(row) !== "posting" || row.to !== digest("kestrel/posting/v1", [transaction, account])) return undefined;
+  const [held, freed] = row.nonce % 2n ? [0n, row.amount] : [row.amount, 0n];
+  return { transaction, account, fee: row.reference, held, freed };
+}
 
 /** A conversion moves a key from nonces to orders. Its reference counts the nonce payments before it. */
 export const isConversion = (p: Unsigned): boolean =>
   kindOf(p) === "stop" && keyOf(p) === conversionKey && p.reference > 0n && p.reference < anchorNonces;
 
-const [usedNoncesFlag, convertedFlag] = [1n << 51n, 1n << 52n];
+const [noPastFlag, noPlainFlag, usedNoncesFlag, convertedFlag] = [1n << 49n, 1n << 50n, 1n << 51n, 1n << 52n];
 
 export const isConverted = ({ nonce }: Holding): boolean => !!(nonce & convertedFlag);
-/** Counts an account's payments of every kind that have entered a block, failed ones too. */
-export const sentBy = ({ nonce }: Holding): bigint => nonce % usedNoncesFlag;
+/** Counts an account's plain payments, its transfers, and the records that its transactions have put in the table. */
+export const sentBy = ({ nonce }: Holding): bigint => nonce % noPastFlag;
+/** Reports that an account has no plain payments to migrate from, and has signed a transaction. */
+export const onlyTransacts = ({ nonce }: Holding): boolean => !!(nonce & (noPastFlag | noPlainFlag));
+/** A key that has made plain payments must migrate before its first lasting order. */
+export const hasPast = (account: Holding): boolean => sentBy(account) > 0n && !onlyTransacts(account);
 export const usedNonces = (account: Holding): boolean =>
   isConverted(account) ? !!(account.nonce & usedNoncesFlag) : account.nonce > 0n;
-/** A key that has paid by nonces takes orders only after a conversion. */
+/** A key that has paid by nonces takes no order at all until it has migrated. */
 export const needsConversion = (account: Holding): boolean => usedNonces(account) && !isConverted(account);

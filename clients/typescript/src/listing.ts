@@ -3,7 +3,7 @@
 import { type Chain, type Floor, floorNow } from "./chain.js";
 import { ensure, messageOf } from "./errors.js";
 import { retry } from "./failover.js";
-import { type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, position } from "./history.js";
+import { cursorAt, cursorOf, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, position } from "./history.js";
 import { sleep, staysInPatiences } from "./http.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
@@ -14,8 +14,6 @@ class Overtaken extends Error {}
 
 const endOfBatch = 2n ** 32n - 1n;
 
-const cursorAt = (seq: bigint, index: bigint, batch: string) => `${seq}-${index}-${batch.slice(0, 16)}`;
-const cursorOf = ({ place }: Proven) => cursorAt(place?.seq ?? 0n, place?.index ?? 0n, place?.batch ?? "");
 const endOf = ({ seq, id }: { seq: bigint; id: string }) => cursorAt(seq, endOfBatch, id);
 
 export class Listing {

@@ -1,5 +1,5 @@
 import { ensure, Refusal } from "./errors.js";
-import { request, type Server, staysInPatiences, textOf, within } from "./http.js";
+import { type Body, request, type Server, staysInPatiences, Turns, textOf, within } from "./http.js";
 import type { Patience } from "./patience.js";
 import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
 
@@ -10,6 +10,14 @@ export interface Covers {
   final: bigint;
   height: bigint;
   cutOff: boolean;
+}
+
+interface Asking {
+  /** With one, the call is a post. */
+  body?: Body;
+  /** How long the node may hold its answer. */
+  heldMs?: number;
+  mostBytes?: number;
 }
 
 export const cutOff = "it is cut off from the validators, so what it knows may be stale";
@@ -26,8 +34,8 @@ export class Node {
   reachable = false;
   /** Whether its last answer took longer than a patience to arrive, once it had begun. */
   drips = false;
-  /** Whether a reading of the table has once been cut short there. */
-  hasOverstayed = false;
+  /** For the calls that it holds. A browser has six connections to a node for all its tabs, and other calls need some. */
+  readonly turns = new Turns("process" in globalThis ? Number.POSITIVE_INFINITY : 3);
   /** What it last called itself. */
   #name: string | undefined;
   /** When it last gave its time, by performance.now(). */
@@ -62,20 +70,20 @@ export class Node {
     return this.#clock && Math.max(this.#clock.least - own, Math.min(0, this.#clock.most - own));
   }
 
-  /** Asks once, until the node falls silent, so that a slow link costs only time. A post names how long it may hold its answer. */
-  ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, post?: { body: string; heldMs: number }) {
+  /** Asks once, until the node falls silent, so that a slow link costs only time. */
+  ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, { body, heldMs = 0, mostBytes }: Asking = {}) {
     const { patienceMs } = this;
-    const heldMs = post?.heldMs ?? 0;
     return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
       within(stay, heldMs + patienceMs, async (signal, silence) => {
-        const { response, covers } = await this.open(path, signal, post?.body);
+        const { response, covers } = await this.open(path, signal, body, heldMs > 0);
         silence.allow(patienceMs);
         const began = performance.now();
         const isLate = () => performance.now() - began > patienceMs;
-        const text = await textOf(response, () => {
+        const onChunk = () => {
           silence.allow(patienceMs);
           this.drips ||= isLate();
-        });
+        };
+        const text = await textOf(response, onChunk, mostBytes);
         this.drips = isLate();
         return { said: fromJSON(shape, text), covers };
       }),
@@ -97,10 +105,10 @@ export class Node {
   }
 
   /** Returns an answer whose body is unread, if it is a success. */
-  async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
+  async open(path: string, signal: AbortSignal, body?: Body, mayBeHeld = false): Promise<{ response: Response; covers: Covers }> {
     const busy = this.#busy.get(!!body);
     if (busy && performance.now() < busy.until) throw busy.refusal;
-    const response = await this.patience.watch(this.url, this.#request(path, signal, body), !!body);
+    const response = await this.patience.watch(this.url, this.#request(path, signal, body), mayBeHeld || !!body);
     const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
       coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
     if (response.status === unauthorized)
@@ -115,9 +123,9 @@ export class Node {
       cutOff: isCutOff === "true",
     };
     if (response.status === 200) return { response, covers };
-    const { code, message, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
+    const { code, message, refusal: why, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
     ensure(!covers.cutOff || (code !== "not_found" && code !== "gone"), cutOff);
-    const refusal = new Refusal(code, message, covers.first);
+    const refusal = new Refusal(code, message, covers.first, why);
     const until = performance.now() + Math.min(Number(retry_after_ms), longestRestMs);
     if (response.status === tooManyRequests) this.#busy.set(!!body, { until, refusal });
     throw refusal;
@@ -132,7 +140,7 @@ export class Node {
     return refusal;
   }
 
-  async #request(path: string, signal: AbortSignal, body?: string): Promise<Response> {
+  async #request(path: string, signal: AbortSignal, body?: Body): Promise<Response> {
     const asked = performance.now();
     try {
       const response = await request(this.server, path, signal, body);

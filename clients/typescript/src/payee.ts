@@ -1,21 +1,50 @@
-// Money that is sent to a mistyped address is gone, so a payee needs a checksum or an account.
+// Money that is sent to a mistyped address is gone, so a payee needs an account, or a checksum and a key that some seed gives.
 
 import { unopenedAmong } from "./accounts.js";
-import { hasChecksum, parseAddress, readAddress } from "./address.js";
+import { hasChecksum } from "./address.js";
 import type { Chain } from "./chain.js";
 import { ensure, hasCode } from "./errors.js";
 import { retry } from "./failover.js";
 import { type Watchdog, within } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { type Hex, States } from "./shapes.js";
+import { mistypedAmong } from "./subgroup.js";
 
-/** Throws unless each address, as it was typed, has a checksum or an account. */
-export async function checkPayees(chain: Chain, typed: string[], signal: AbortSignal): Promise<void> {
-  const unchecked = [...new Set(typed.filter((text) => !hasChecksum(text)).map(readAddress))];
-  for (const address of unchecked.length > 1 ? await unopenedAmong(chain, unchecked, signal) : unchecked)
-    if (!(await hasAccount(chain, parseAddress(address), signal)))
+export interface Payee {
+  to: Hex;
+  typed: string;
+}
+
+/** Asking the nodes about more than so many is quicker than the curve's arithmetic. */
+const few = 16;
+
+/** Returns those that may have no account. */
+export async function unopenedOf(chain: Chain, payees: Payee[], signal: AbortSignal): Promise<Payee[]> {
+  const unopened = new Set(
+    await unopenedAmong(
+      chain,
+      payees.map(({ to }) => to),
+      signal,
+    ),
+  );
+  return !unopened.size ? [] : payees.filter(({ to }) => unopened.has(to));
+}
+
+export async function checkPayees(chain: Chain, payees: Payee[], signal: AbortSignal): Promise<void> {
+  await checkUnopened(chain, payees.length > few ? await unopenedOf(chain, payees, signal) : payees, signal);
+}
+
+/** Is checkPayees for those that are not known to have an account. */
+export async function checkUnopened(chain: Chain, payees: Payee[], signal: AbortSignal): Promise<void> {
+  const doubted = new Set(payees.map(({ to }) => to));
+  for (let to = await mistypedAmong([...doubted]); to; to = await mistypedAmong([...doubted])) {
+    if (!(await hasAccount(chain, to, signal))) throw new TypeError(`${to} is no wallet's address, so it is mistyped`);
+    doubted.delete(to);
+  }
+  for (const { to, typed } of payees)
+    if (!hasChecksum(typed) && doubted.delete(to) && !(await hasAccount(chain, to, signal)))
       throw new RangeError(
-        `${address} has no checksum in its capital letters and no account, so a slip in it would go unnoticed; get it from the payee with its capitals, or check every digit and pass it through formatAddress`,
+        `${to} has no checksum in its capital letters and no account, so a slip in it would go unnoticed; get it from the payee with its capitals, or check every digit and pass it through formatAddress`,
       );
 }
 

@@ -1,84 +1,164 @@
-// A payroll, and the checks that it must pass before anything is signed.
+// A payroll's sheet, what it costs, and which of its rows have paid.
 
-import { unopenedAmong } from "./accounts.js";
-import { readAddress } from "./address.js";
+import * as v from "valibot";
+import { sightAccount } from "./accounts.js";
 import type { Chain } from "./chain.js";
-import { checkDate, checkKey, checkNumbers } from "./entry.js";
-import { messageOf } from "./errors.js";
-import type { Terms } from "./identity.js";
+import { NeedsArchive, PayrollChanged, Refusal, Unknown } from "./errors.js";
+import { retry } from "./failover.js";
 import { orderLifeSeconds } from "./kinds.js";
+import type { Look } from "./look.js";
+import type { Node } from "./node.js";
+import { type Name, type Row, transfersOf } from "./order.js";
+import { checkUnopened, type Payee, unopenedOf } from "./payee.js";
 import { mostFee, presentRules } from "./rules.js";
-import type { Hex } from "./shapes.js";
-import { mistypedAmong } from "./subgroup.js";
+import { Bytes, Hash, list, max } from "./shapes.js";
+import {
+  byTerms,
+  mostSteps,
+  orderKeyOf,
+  paying,
+  readTransaction,
+  type Steps,
+  type Transfer,
+  termsOf,
+  transfersInStep,
+} from "./transaction.js";
+import type { LastingOrder } from "./trie.js";
 
-/** A Payroll is a list of debts, each to be paid once however often it is run, and from wherever. */
+/** A Payroll is one order of many rows. Its name is its ID, and pays once for ever, so a recurring one needs its month. */
 export interface Payroll {
-  /** The name and the date say which runs are of one payroll. With another of either, every row pays again. */
   name: string;
-  placed: Date;
-  /** A row is known by its payee, amount and reference, so a later run may add some or reorder them. */
-  rows: { to: string; amount: bigint; reference?: bigint }[];
-  /** Allows a run to leave out or change rows that have paid. A changed row is a new debt. */
-  corrected?: boolean;
-  /** The keys or payment IDs of single orders that are like rows, but were for other debts. */
-  besides?: string[];
+  /** Its own date, if it has one, which is a part of its terms. */
+  placed?: Date;
+  /** They may come in any order. */
+  rows: Row[];
+  /** Allows rows that have one payee and amount, and not a reference each of their own. */
+  payDuplicates?: boolean;
 }
 
-/** How a row has ended, by an anchored proof. The next run tries a dropped one again. */
-export interface PayrollResult extends Terms {
-  /** "unverified" means that the ledger has paid the row's key, and no node still shows on what terms. */
-  state: "paid" | "dropped" | "cancelled" | "unverified";
-  /** The ID of the payment that paid it. */
-  id?: Hex;
-  /** Says that it had ended before this call. */
+export interface PayrollOutcome {
+  name: string;
+  state: Look["state"];
+  /** Says of each row whether it has paid, and is final. It is empty unless the rows are the sheet that began. */
+  paid: boolean[];
+  /** Says that this call has sent nothing. */
   earlier: boolean;
 }
 
-const mostRows = 250_000;
+export interface Preview extends PayrollOutcome {
+  total: bigint;
+  /** What the unpaid rows add up to, and the most that they cost in fees. */
+  owed: bigint;
+  fees: bigint;
+  /** What the balance must cover. A payroll that has begun holds what it owes, and needs only its fees. */
+  needed: bigint;
+  /** The final balance, or the committed one if that is more and the final one falls short. */
+  balance: bigint;
+  /** How many payees have no account yet. */
+  unopened: number;
+  /** The rows that may be the same debt as another. */
+  duplicates: number[];
+}
 
-/** Returns the rows' terms. It leaves the slow check of their payees to checkDue. */
-export function rowsOf({ name, placed, rows }: Payroll): Terms[] {
-  checkKey(name, "a payroll's name");
-  checkDate(placed);
-  if (!Array.isArray(rows) || rows.length > mostRows) throw new RangeError("a payroll's rows must be an array of up to 250,000");
-  const terms = rows.map(({ to: typed, amount, reference = 0n }, i) => {
-    try {
-      checkNumbers({ amount, reference });
-      const to = readAddress(typed);
-      return { to, amount, reference };
-    } catch (cause) {
-      throw new RangeError(`rows[${i}]: ${messageOf(cause)}`, { cause });
+/** A Sheet is a payroll's rows as its steps have them. */
+export class Sheet {
+  readonly steps: Steps;
+  /** Each has its place among the caller's rows. */
+  readonly sorted: (Transfer & Payee & { row: number })[];
+
+  constructor(
+    readonly name: Name,
+    readonly rows: Row[],
+  ) {
+    const transfers = transfersOf(rows, "rows", mostSteps * transfersInStep);
+    this.sorted = transfers
+      .map(({ to, amount, reference }, row) => ({ to, amount, reference, row, typed: rows[row]?.to ?? to }))
+      .sort(byTerms);
+    this.steps = paying(this.sorted);
+  }
+
+  began(record: LastingOrder | undefined): boolean {
+    return record?.terms === termsOf(this.steps, this.name.placed);
+  }
+
+  outcome({ state, record }: Pick<Look, "state" | "record">, earlier = true): PayrollOutcome {
+    const paid = new Array<boolean>(this.began(record) || !record?.terms ? this.rows.length : 0).fill(state === "paid");
+    for (let step = 0; state !== "paid" && step * transfersInStep < paid.length; step++)
+      if (record?.has(step))
+        for (const { row } of this.sorted.slice(step * transfersInStep, (step + 1) * transfersInStep)) paid[row] = true;
+    return { name: this.name.key, state, paid, earlier };
+  }
+
+  /** It throws if a row that is still to pay has a doubtful payee. */
+  async preview(chain: Chain, seen: Look, signal: AbortSignal): Promise<Preview> {
+    const [outcome, begins] = [this.outcome(seen), seen.state === "unpaid"];
+    const due = begins || seen.state === "open" ? this.sorted.filter(({ row }) => !outcome.paid[row]) : [];
+    const [rules, strangers] = await Promise.all([presentRules(chain, signal), unopenedOf(chain, due, signal)]);
+    await checkUnopened(chain, strangers, signal);
+    const unopened = new Set(strangers.map(({ to }) => to)).size;
+    const expiry = new Date(1000 * Number(chain.nodes.now() + orderLifeSeconds));
+    // The payroll's own record costs as much as a new account.
+    const [fee, openings] = [mostFee(rules, expiry), BigInt(unopened + Number(begins))];
+    const fees = BigInt(due.length) * fee + openings * (mostFee(rules, expiry, true) - fee);
+    const owed = due.reduce((sum, { amount }) => sum + amount, 0n);
+    const [needed, final] = [begins ? owed + fees : fees, seen.records.account.balance];
+    const balance = final >= needed ? final : max(final, (await sightAccount(chain, this.name.payer, signal)).committed.balance);
+    return { ...outcome, total: this.steps.total, owed, fees, needed, balance, unopened, duplicates: this.#duplicates() };
+  }
+
+  #duplicates(): number[] {
+    const repeats = ({ to, amount, reference }: Transfer, before?: Transfer) =>
+      before?.to === to && before.amount === amount && (before.reference === reference || !before.reference);
+    return this.sorted
+      .filter((transfer, i) => repeats(transfer, this.sorted[i - 1]))
+      .map(({ row }) => row)
+      .sort((a, b) => a - b);
+  }
+
+  /** Returns the caller's rows, less one for each that has paid. */
+  without(paid: Transfer[]): Row[] {
+    const [gone, taken] = [paid.toSorted(byTerms), new Set<number>()];
+    for (const transfer of this.sorted) {
+      const next = gone[taken.size];
+      if (next && !byTerms(next, transfer)) taken.add(transfer.row);
     }
-  });
-  checkUnlike(terms);
-  return terms;
+    const lacking = gone[taken.size];
+    if (lacking) throw new PayrollChanged(this.name.key, lacking);
+    return this.rows.filter((_, row) => !taken.has(row));
+  }
 }
 
-/** Refuses two rows with one payee and amount, unless each has a reference of its own. */
-function checkUnlike(rows: Terms[]): void {
-  const [rowsTo, references] = [new Map<Hex, number>(), new Map<string, Set<bigint>>()];
-  for (const { to } of rows) rowsTo.set(to, (rowsTo.get(to) ?? 0) + 1);
-  rows.forEach(({ to, amount, reference }, i) => {
-    if (rowsTo.get(to) === 1) return;
-    const known = references.get(to + amount) ?? new Set();
-    if (known.has(reference) || known.has(0n) || (known.size && !reference))
-      throw new RangeError(
-        `rows[${i}] may be the same debt as an earlier row; if both are owed, give each a reference of its own`,
-      );
-    references.set(to + amount, known.add(reference));
-  });
-}
+const Postings = v.object({
+  postings: list(v.object({ posting: v.object({ transaction: Hash }) })),
+  next: v.string(),
+  more: v.boolean(),
+});
+const Signed = v.object({ transaction: Bytes });
 
-/** Throws unless the rows that are still to pay have wallets as payees. It returns what they cost, with so many seals and stops. */
-export async function checkDue(chain: Chain, due: Terms[], toSeal: number, signal: AbortSignal): Promise<bigint> {
-  const rules = await presentRules(chain, signal);
-  // A slip does not lead to an address that has an account, so only the others need the curve's arithmetic.
-  const unopened = await unopenedAmong(chain, [...new Set(due.map(({ to }) => to))], signal);
-  const mistyped = await mistypedAmong(unopened);
-  if (mistyped) throw new RangeError(`${mistyped} is no wallet's address, so it is mistyped`);
-  const expiry = new Date(1000 * Number(chain.nodes.now() + orderLifeSeconds));
-  const fees =
-    BigInt(toSeal + due.length - unopened.length) * mostFee(rules, expiry) +
-    BigInt(unopened.length) * mostFee(rules, expiry, true);
-  return due.reduce((sum, { amount }) => sum + amount, fees);
+/** Returns the rows that a payroll which has ended has paid. Its record's terms bear each step out, so they need no other proof. */
+export function paidRows(chain: Chain, name: Name, record: LastingOrder, signal: AbortSignal): Promise<Transfer[]> {
+  const [found, key] = [new Map<number, Transfer[]>(), orderKeyOf(name)];
+  let wanted =
+    record.state === "paid" ? mostSteps : Array.from({ length: mostSteps }).filter((_, step) => record.has(step)).length;
+  const search = async (node: Node) => {
+    for (let cursor = "", more = true; found.size < wanted; ) {
+      if (!more) throw new Refusal("gone", "it lacks some of the payroll's transactions");
+      const path = `/v1/accounts/${name.payer}/postings?status=final&order=newest&limit=1000${cursor}`;
+      const { said } = await node.ask(path, Postings, signal);
+      [cursor, more] = [`&cursor=${encodeURIComponent(said.next)}`, said.more];
+      for (const { posting } of said.postings) {
+        if (found.size >= wanted) break;
+        const read = readTransaction(
+          (await node.ask(`/v1/transactions/${posting.transaction}/proof`, Signed, signal)).said.transaction,
+        );
+        if (read?.key !== key || read.terms !== record.terms || !record.has(read.step)) continue;
+        found.set(read.step, read.transfers);
+        wanted = Math.min(wanted, read.steps);
+      }
+    }
+    return [...found.values()].flat();
+  };
+  return retry(signal, () => chain.nodes.sweep(signal, search)).catch((error: unknown) => {
+    throw error instanceof Unknown ? new NeedsArchive(name.key, error) : error;
+  });
 }

@@ -29,7 +29,6 @@ import {
   type Hex,
   type Holding,
   max,
-  type OrdersProof,
   Payment,
   type Proof,
   type Terms,
@@ -68,7 +67,12 @@ export type SetTerms = Pick<Terms, "fork" | "checkpoint" | "required" | "cursor"
  * Returns what a proof shows. One with a certificate needs checked terms that are newer than it.
  * If its last batch is not the block's tip, it holds only once the caller has shown that it leads there.
  */
-export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: SetTerms): { proven: Proven; last: BatchRef } {
+export async function verifyProof(
+  genesis: Genesis,
+  proof: Proof,
+  id: Hex,
+  terms?: SetTerms,
+): Promise<{ proven: Proven; last: BatchRef }> {
   const { payment, batches, certificate, anchored, parent } = proof;
   const [batch] = batches;
   ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");
@@ -77,7 +81,7 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Set
   const block = certificate?.header ?? anchored?.proof;
   ensure(block && !(certificate && anchored), "the proof must have either a certificate or an anchor entry");
   const last = verifyBatches(batch, batches.slice(1), block);
-  if (anchored) verifyEntry(genesis, anchored);
+  if (anchored) await verifyEntry(genesis, anchored);
   if (!certificate) return { proven: { id, payment, block, ...fact }, last };
 
   ensure(fact.place, "only an anchored block can show that a payment can never enter");
@@ -85,7 +89,7 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Set
     !parent || (blockHash(parent) === block.parent && parent.tip.seq < batch.seq),
     "the certificate is not that of the block that added the payment",
   );
-  verifyCertificate(genesis, certificate, terms);
+  await verifyCertificate(genesis, certificate, terms);
   return { proven: { id, payment, block, ...fact, status: fact.status === "final" ? "committed" : "failed" }, last };
 }
 
@@ -166,18 +170,18 @@ export const unsigned = "the entry is not signed by this chain's anchor";
 /** The key, hash and signature that last passed. The proofs of a statement share a few entries. */
 let lastSigned = "";
 
-export function signedBy({ chainID, anchor }: Genesis, entry: Entry): boolean {
+export async function signedBy({ chainID, anchor }: Genesis, entry: Entry): Promise<boolean> {
   const claim = [anchor, entryHash(chainID, entry), entry.signature] as const;
-  if (claim.join() !== lastSigned && !signed(...claim)) return false;
+  if (claim.join() !== lastSigned && !(await signed(...claim))) return false;
   lastSigned = claim.join();
   return true;
 }
 
-export function verifyEntry(genesis: Genesis, entry: Entry): void {
-  ensure(signedBy(genesis, entry), unsigned);
+export async function verifyEntry(genesis: Genesis, entry: Entry): Promise<void> {
+  ensure(await signedBy(genesis, entry), unsigned);
 }
 
-function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: SetTerms): void {
+async function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: SetTerms): Promise<void> {
   const { header, signers, signatures } = certificate;
   ensure(certificate.step === precommit, "only precommits commit a block");
   ensure(terms && header.fork === terms.fork, "the certificate is not of the fork that the anchor requires");
@@ -195,13 +199,14 @@ function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms
   const stakeOf = (validators: { stake: bigint }[]) => validators.reduce((sum, { stake }) => sum + stake, 0n);
   ensure(3n * stakeOf(votes) > 2n * stakeOf(terms.validators), "the signers do not hold more than two-thirds of the stake");
   const hash = voteHash(chainID, certificate);
-  for (const { key, signature } of votes) ensure(signed(key, hash, signature), `the signature of validator ${key} is bad`);
+  const sound = await Promise.all(votes.map(({ key, signature }) => signed(key, hash, signature)));
+  ensure(!sound.includes(false), `the signature of validator ${votes[sound.indexOf(false)]?.key} is bad`);
 }
 
 /** Returns the terms with their set, which the anchor leaves out if it is that of the last terms. */
-export function verifyTerms({ chainID, anchor }: Genesis, terms: Terms, challenge: Hex, last?: Terms): Terms {
+export async function verifyTerms({ chainID, anchor }: Genesis, terms: Terms, challenge: Hex, last?: Terms): Promise<Terms> {
   ensure(terms.challenge === challenge, "the terms answer another challenge");
-  ensure(signed(anchor, termsHash(chainID, terms), terms.signature), "the terms are not signed by this chain's anchor");
+  ensure(await signed(anchor, termsHash(chainID, terms), terms.signature), "the terms are not signed by this chain's anchor");
   ensure(!last || continues(terms, last), "the anchor has signed a second history: its log no longer starts as it did");
   if (last?.set_hash === terms.set_hash) return { ...terms, validators: last.validators };
   const validators = ranked(terms.validators);
@@ -214,18 +219,13 @@ export const continues = ({ since }: Terms, { log }: Terms): boolean =>
   !log.len || (since.len === log.len && since.hash === log.hash);
 
 /** Returns an account, and the anchored block at which it held that. The caller must see that the block is recent. */
-export function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Holding & { block: Header } {
-  const block = verifyTip(genesis, proof);
+export async function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Promise<Holding & { block: Header }> {
+  const block = await verifyTip(genesis, proof);
   return { ...verifyAccount(proof.account, proof.batch, address), block };
 }
 
-/** Returns what a proof shows of a payer's orders, and the anchored block at which that was so. */
-export function verifyOrders(genesis: Genesis, proof: OrdersProof, payer: Hex): { view: View; block: Header } {
-  return { block: verifyTip(genesis, proof), view: new View(proof.orders, proof.batch, payer) };
-}
-
-export function verifyTip(genesis: Genesis, { batch, anchored }: Omit<BalanceProof, "account">): Header {
-  if (anchored) verifyEntry(genesis, anchored);
+export async function verifyTip(genesis: Genesis, { batch, anchored }: Omit<BalanceProof, "account">): Promise<Header> {
+  if (anchored) await verifyEntry(genesis, anchored);
   const block = anchored?.proof ?? genesis.block;
   ensure(verifyBatches(batch, [], block).id === block.tip.id, notAncestor);
   return block;

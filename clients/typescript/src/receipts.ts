@@ -1,16 +1,15 @@
-// Sending a payment, and following it until its outcome is proven.
+// Following a payment or a transaction until its outcome is proven.
 
 import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
-import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
-import { retry, spent } from "./failover.js";
+import { ensure, hasCode, messageOf } from "./errors.js";
+import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { sleep } from "./http.js";
-import { expiryOf } from "./kinds.js";
 import { cutOff, type Node } from "./node.js";
 import { termsFor } from "./outage.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
-import { Anything, type Hex, type Payment, Proof, Receipt, type Status, toJSON } from "./shapes.js";
+import { type Hex, Proof, Receipt, type Status } from "./shapes.js";
 
 /** How sure an outcome must be. Committed also ends at failed, and final at dropped. */
 export type Firmness = "committed" | "final";
@@ -84,25 +83,14 @@ export function presentOutcome(chain: Chain, id: Hex, signal: AbortSignal): Prom
 export interface Wish {
   id: Hex;
   want: Firmness;
-  /** If given, it is sent to each node that is asked. */
-  payment?: Payment;
   onChange?: ((outcome: Outcome) => void) | undefined;
 }
 
 /** A Wait follows one payment from node to node. */
 export class Wait {
-  /** Some node may hold the payment, which can then pay whatever the others say. */
-  #taken: boolean;
   #shown?: Outcome;
   /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
   #stayMs: number;
-  /** Whether some node, in the last round, said that the payment can enter no block as things stand. */
-  wasTurnedAway = false;
-  /** The nodes that said, in the last round, that revoked payments wait for so many nonces. */
-  readonly sawGap = new Map<Node, number>();
-  readonly id: Hex;
-  /** The nodes whose history begins after the payment's nonce or order was used. */
-  readonly #tooYoung = new Set<Node>();
   readonly #left = new Set<Node>();
 
   constructor(
@@ -111,58 +99,13 @@ export class Wait {
     private readonly signal: AbortSignal,
   ) {
     checkFirmness(wish.want);
-    this.id = wish.id;
-    this.#taken = !wish.payment;
     this.#stayMs = chain.patienceMs;
   }
 
   untilProven(): Promise<Proven> {
-    return retry(this.signal, () =>
-      this.chain.nodes
-        .sweep(this.signal, (node) => this.#visit(node))
-        .catch((error: unknown) => {
-          if (this.#tooYoung.size === this.chain.nodes.all.length) throw error;
-          // One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
-          throw this.#taken || hasCode(error, "expired") ? new Error(messageOf(error)) : error;
-        }),
-    );
-  }
-
-  /** Tries each node once. It returns nothing as soon as the payment is no longer wanted. */
-  round(isWanted = async () => true): Promise<Proven | undefined> {
-    this.wasTurnedAway = false;
-    this.sawGap.clear();
-    const visit = async (node: Node) => ((await isWanted()) ? this.#visit(node) : undefined);
-    return this.chain.nodes.sweep(this.signal, visit).catch((error: unknown) => {
-      throw this.#taken || this.wasTurnedAway ? new Error(messageOf(error)) : error;
-    });
-  }
-
-  async #visit(node: Node): Promise<Proven> {
-    try {
-      await this.#send(node);
-      return await this.#poll(node);
-    } catch (error) {
-      if (hasCode(error, ...spent, "expired", "needs_conversion", "gone", "not_found")) this.wasTurnedAway = true;
-      const { payment } = this.wish;
-      if (hasCode(error, "unknown_sender") && payment && expiryOf(payment) < this.chain.nodes.now()) this.wasTurnedAway = true;
-      throw error;
-    }
-  }
-
-  async #send(node: Node): Promise<void> {
-    if (!this.wish.payment) return;
-    // A browser won't tell a post that never left from one whose answer was lost. So a node
-    // that is down must not be posted to, or the others' refusal could never be believed.
-    if (!node.reachable) await node.ask("/v1/status", Anything, this.signal);
-    try {
-      await node.ask("/v1/payments", Anything, this.signal, { body: toJSON(this.wish.payment), heldMs: holdOf(this.chain) });
-      this.#taken = true;
-    } catch (error) {
-      this.#taken ||= !(error instanceof Refusal);
-      if (hasCode(error, ...spent)) this.#tooYoung.add(node);
-      throw error;
-    }
+    // No node's refusal shows that it won't pay.
+    const sweep = () => this.chain.nodes.sweep(this.signal, (node) => this.#poll(node));
+    return retry(this.signal, () => sweep().catch((error: unknown) => Promise.reject(new Error(messageOf(error)))));
   }
 
   /** A browser has six connections to a node for all its tabs, which held calls would use up. So this polls. */
@@ -182,8 +125,6 @@ export class Wait {
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
-      if (said.reason === "revoked_gap") this.sawGap.set(node, Number(said.gap || 1));
-      this.wasTurnedAway ||= said.reason === "needs_conversion";
       ensure(said.reason !== "needs_conversion", "the key has paid by nonce, and must be converted first");
       ensure(
         said.reason !== "revoked_gap" && said.reason !== "revoked_first",

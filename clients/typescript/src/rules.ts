@@ -1,17 +1,18 @@
 // The ledger's rules, which say what a payment costs. Their hashes are in docs/wire.md.
 import * as v from "valibot";
 import { type Chain, floorNow } from "./chain.js";
-import { digest } from "./digest.js";
+import { digest, hexOf } from "./digest.js";
 import { ensure } from "./errors.js";
 import { retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { zero } from "./hashes.js";
-import { isByAnchor } from "./kinds.js";
+import { anchorNonces, isByAnchor, kindOf } from "./kinds.js";
 import type { Node } from "./node.js";
+import { transactionFees } from "./postings.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { AccountProof, Batch, Entry, Hash, type Hex, LedgerRules, list, max, toJSON, Uint } from "./shapes.js";
-import { verifyAccount } from "./table.js";
+import { verifyAccount, verifyAnnex } from "./table.js";
 
 const Change = v.object({ number: Uint, date: Uint, rules: LedgerRules });
 /** A change of the ledger's rules. No batch before its date, in Unix milliseconds, goes by it. */
@@ -47,34 +48,24 @@ export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bi
     .filter(({ date }, i) => date <= by.getTime() && toCome[i + 1]?.date !== date)
     .reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
 
-const firstChangeNonce = 1n << 50n;
-
 function bodyHash({ number, date, rules: r }: Change): Hex {
   const packed = (bytes: number, ...numbers: bigint[]) => {
-    const digits = numbers.map((n) => n.toString(16).padStart(2 * bytes, "0")).join("");
+    const digits = numbers.map((n) => hexOf(n, bytes)).join("");
     ensure(digits.length === 2 * bytes * numbers.length, "a rule is out of range");
     return digits;
   };
-  const entry = [zero, zero, packed(8, 0n, firstChangeNonce + number, 0n, date)];
+  const entry = [zero, zero, packed(8, 0n, anchorNonces + number, 0n, date)];
   const rules = [r.fee_account, packed(8, r.fee, r.opening_fee), packed(4, r.new_accounts, r.max_batch, r.order_table, 0n)];
   return digest("", [...entry, ...rules, "00"]);
 }
 
 /** Returns every change that the ledger had made by an anchored block. The caller must see that the block is recent. */
-export function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof RulesProof>) {
+export async function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof RulesProof>) {
   const { account, amendments, orders, deposits } = proof.rules;
-  const block = verifyTip(genesis, proof);
+  const block = await verifyTip(genesis, proof);
   verifyAccount(account, proof.batch, account.addresses[0] ?? zero);
   const rules = amendments.reduce((sum, a) => digest("kestrel/amendments/v1", [sum, bodyHash(a.change)], [a.seq, a.time]), zero);
-  const parts = [orders, rules, deposits];
-  let height = 0;
-  while (16n << BigInt(height) < account.total) height++;
-  // A ledger has one step above its accounts only if it has an annex.
-  const above = parts.every((part) => part === zero) ? "" : digest("kestrel/annex/v1", parts);
-  ensure(
-    account.path.length >= height && account.path.slice(height).join() === above,
-    "the proof of the rules does not lead to the ledger root",
-  );
+  verifyAnnex(account, [orders, rules, deposits], "the proof of the rules");
   return { amendments, block };
 }
 
@@ -106,17 +97,26 @@ export async function presentRules(chain: Chain, signal: AbortSignal): Promise<R
   });
 }
 
+/** An outcome with no payment is a transaction's. */
+export type Charged = Partial<Pick<Proven, "id" | "status" | "place" | "opened" | "payment">>;
+
 /** Returns all the fees that each settled payment was charged. */
-export async function feesOf(chain: Chain, outcomes: Proven[], signal: AbortSignal): Promise<bigint[]> {
-  if (!outcomes.every(({ status }) => isSettled(status))) throw new TypeError("only a final or dropped payment has a proven fee");
+export async function feesOf(chain: Chain, outcomes: Charged[], signal: AbortSignal): Promise<bigint[]> {
+  if (!outcomes.every(({ id, status }) => id && status && isSettled(status)))
+    throw new TypeError("only a final or dropped outcome with an ID has a proven fee");
+  const fees: bigint[] = [];
   const prove = async (node: Node) => {
-    const { amendments, block } = await rulesAt(chain, node, signal);
-    return outcomes.map(({ status, place, opened, payment }) => {
-      if (status !== "final" || !place || isByAnchor(payment)) return 0n;
+    const [{ amendments, block }, ofTransaction] = [await rulesAt(chain, node, signal), transactionFees(chain, node, signal)];
+    const feeOf = async ({ id = "", status, place, opened, payment }: Charged) => {
+      if (status !== "final" || !place) return 0n;
+      if (!payment || ["transaction", "transfer"].includes(kindOf(payment))) return ofTransaction({ id, payment }, place);
+      if (isByAnchor(payment) || kindOf(payment) === "posting") return 0n;
       ensure(block.tip.seq >= place.seq, "the payment is not yet final there");
       const earlier = amendments.filter(({ seq }) => seq < place.seq);
       return charge(after(chain, earlier), opened);
-    });
+    };
+    for (const outcome of outcomes.slice(fees.length)) fees.push(await feeOf(outcome));
+    return fees;
   };
   return retry(signal, () => chain.nodes.sweep(signal, prove));
 }

@@ -11,7 +11,7 @@ import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { type ListedRow, pageAt, proveListed } from "./history.js";
 import { staysInPatiences, within } from "./http.js";
-import { isByAnchor, sentBy } from "./kinds.js";
+import { isByAnchor, onlyTransacts, sentBy } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
 import { feesOf } from "./rules.js";
@@ -71,6 +71,8 @@ export async function rowsByTotals(chain: Chain, node: Node, address: Hex, signa
   );
   const rows: Proven[] = [];
   if (!account) return rows;
+  // What a transaction takes from a balance could hide a payment to it. With plain payments too, the count shows that.
+  ensure(!onlyTransacts(account), "the account's postings are not in its list");
   for (let page = { next: "", more: true, rows }; page.more; ) {
     ({ page } = await pageAt(chain, node, address, { cursor: page.next, limit: 1000 }, signal));
     rows.push(...page.rows.filter(({ place }) => place && place.seq <= account.block.tip.seq));

@@ -27,6 +27,10 @@ const isWhole = (n: unknown) =>
 
 export const Hash = hex(32);
 const Signature = hex(64);
+export const Bytes = v.pipe(
+  v.string(),
+  v.check((text) => isHex(text, text.length >> 1), "want bytes in hex"),
+);
 export const Uint = v.pipe(
   v.custom<string | number>(isWhole, "want a whole number"),
   v.transform((digits) => BigInt(digits)),
@@ -106,7 +110,7 @@ const Table = v.object({
   rules: v.optional(Hash),
   deposits: v.optional(Hash),
 });
-const OrderProof = v.object({ account: AccountProof, table: v.optional(Table) });
+export const OrderProof = v.object({ account: AccountProof, table: v.optional(Table) });
 export type OrderProof = v.InferOutput<typeof OrderProof>;
 
 export const Proof = v.object({
@@ -126,9 +130,6 @@ export type Proof = v.InferOutput<typeof Proof>;
 
 export const BalanceProof = v.object({ account: AccountProof, batch: Batch, anchored: v.optional(Entry) });
 export type BalanceProof = v.InferOutput<typeof BalanceProof>;
-
-export const OrdersProof = v.object({ orders: OrderProof, batch: Batch, anchored: v.optional(Entry) });
-export type OrdersProof = v.InferOutput<typeof OrdersProof>;
 
 export const LedgerRules = v.object({
   /** What each payment that pays costs its sender, on top of its amount. */
@@ -175,7 +176,6 @@ export const Receipt = v.object({
   status: Status,
   fork: v.optional(Uint),
   reason: v.optional(v.string()),
-  gap: v.optional(Uint),
   waits_for_nonce: v.optional(Uint),
 });
 export type Receipt = v.InferOutput<typeof Receipt>;
@@ -183,9 +183,13 @@ export type Receipt = v.InferOutput<typeof Receipt>;
 const State = v.object({ ...Holding.entries, height: Uint, exists: v.optional(v.boolean()) });
 export const States = v.object({ committed: State, final: State });
 
-export const Failure = v.object({
-  error: v.object({ code: v.string(), message: v.string(), retry_after_ms: v.optional(Uint) }),
+export const NodeError = v.object({
+  code: v.string(),
+  message: v.string(),
+  refusal: v.optional(v.string()),
+  retry_after_ms: v.optional(Uint),
 });
+export const Failure = v.object({ error: NodeError });
 export const Anything = v.unknown();
 
 export type Shape<T> = v.GenericSchema<unknown, T>;

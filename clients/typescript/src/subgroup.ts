@@ -5,38 +5,16 @@ import { bytesToNumberLE, equalBytes, numberToBytesLE } from "@noble/curves/util
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "./shapes.js";
 
-/** Returns nothing unless the address is a point of large order. */
-function pointOf(address: Hex) {
+export function inMainSubgroup(address: Hex): boolean {
   try {
     const point = ed25519.Point.fromHex(address, true);
-    return point.isSmallOrder() ? undefined : point;
+    return !point.isSmallOrder() && point.isTorsionFree();
   } catch {
-    return undefined;
+    return false;
   }
 }
 
-export const inMainSubgroup = (address: Hex): boolean => pointOf(address)?.isTorsionFree() ?? false;
-
-const [heaps, shuffles] = [64, 8];
-
-/**
- * Many points are added up in random heaps, and only the sums are checked.
- * A lone bad point always shows. Several cancel in one shuffle at most once in 64 times, and so in all at most once in 2⁴⁸.
- */
-function findByHeaps(addresses: Hex[]): Hex | undefined {
-  if (addresses.length <= heaps * shuffles) return addresses.find((address) => !inMainSubgroup(address));
-  const all = Array.from({ length: heaps * shuffles }, () => ({ sum: ed25519.Point.ZERO, members: [] as Hex[] }));
-  for (const address of addresses) {
-    const point = pointOf(address);
-    if (!point) return address;
-    for (let shuffle = 0; shuffle < shuffles; shuffle++) {
-      const heap = all[shuffle * heaps + Math.floor(Math.random() * heaps)] as (typeof all)[number];
-      heap.sum = heap.sum.add(point);
-      heap.members.push(address);
-    }
-  }
-  return all.find(({ sum }) => !sum.isTorsionFree())?.members.find((address) => !inMainSubgroup(address));
-}
+const firstMistyped = (addresses: Hex[]) => addresses.find((address) => !inMainSubgroup(address));
 
 const addressesAtOnce = 1000;
 /** What goes before an X25519 scalar, by RFC 8410. */
@@ -50,14 +28,14 @@ export async function mistypedAmong(addresses: Hex[]): Promise<Hex | undefined> 
   const key = await crypto.subtle
     ?.importKey("pkcs8", concatBytes(pkcs8, scalar), "X25519", false, ["deriveBits"])
     .catch(() => {});
-  if (!key) return findByHeaps(addresses);
+  if (!key) return firstMistyped(addresses);
   const doubted: Hex[] = [];
   for (let from = 0; from < addresses.length; from += addressesAtOnce) {
     const some = addresses.slice(from, from + addressesAtOnce);
     const sound = await Promise.all(montgomeryOf(some).map((u) => isUnchangedBy(key, u).catch(() => false)));
     doubted.push(...some.filter((_, i) => !sound[i]));
   }
-  return findByHeaps(doubted);
+  return firstMistyped(doubted);
 }
 
 /** Returns the points' u = (1 + y) / (1 − y), with one division for all. */

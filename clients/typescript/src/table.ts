@@ -33,6 +33,19 @@ export function verifyAccount(proof: AccountProof, batch: Batch, address: Hex): 
   return holding;
 }
 
+/** Returns an account's place in the ledger, from a proof that has passed verifyAccount. */
+export const indexOf = ({ leaf, addresses }: AccountProof, address: Hex): bigint =>
+  leaf * leafAccounts + BigInt(addresses.indexOf(address));
+
+/** Throws unless the roots of the orders, the rules and the supply are those of a proof that has passed verifyAccount. */
+export function verifyAnnex({ total, path }: AccountProof, roots: [Hex, Hex, Hex], what: string): void {
+  let height = 0;
+  while (leafAccounts << BigInt(height) < total) height++;
+  // A ledger has one step above its accounts only if it has an annex.
+  const above = roots.every((root) => root === zero) ? "" : digest("kestrel/annex/v1", roots);
+  ensure(path.length >= height && path.slice(height).join() === above, `${what} does not lead to the ledger root`);
+}
+
 /** A View is what a proof shows of one payer's orders after one batch. The caller must know that the batch is anchored. */
 export class View {
   readonly account: Holding;
@@ -49,7 +62,7 @@ export class View {
     ensure(!table || annexOf(table) === account.path.at(-1), "the order proof does not lead to the ledger root");
     this.second = batch.time / 1000n;
     this.floor = table?.floor ?? 0n;
-    this.#index = account.leaf * leafAccounts + BigInt(account.addresses.indexOf(payer));
+    this.#index = indexOf(account, payer);
     this.#table = table;
   }
 
@@ -112,7 +125,9 @@ function annexOf({ before, spans, floor, kept_spans, rules = zero, deposits = ze
     before,
   );
   const orders = digest("kestrel/orders/v1", [trail.hash], [trail.records, trail.last, floor, kept_spans]);
-  return digest("kestrel/annex/v1", [orders, rules, deposits]);
+  // A lasting order converts its key, and puts nothing in the table.
+  const isEmpty = trail.hash === zero && !trail.records && !trail.last && !floor;
+  return digest("kestrel/annex/v1", [isEmpty ? zero : orders, rules, deposits]);
 }
 
 /** Folds the leaves that are shown. */

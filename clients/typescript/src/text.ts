@@ -11,9 +11,7 @@ export class Text<T> {
     private readonly shape: Shape<T>,
   ) {}
 
-  read(signal: AbortSignal): Promise<T | undefined> {
-    return this.#update(signal, (value) => value, false);
-  }
+  read = (signal: AbortSignal): Promise<T | undefined> => this.#update(signal, (value) => value, false);
 
   /** Replaces the value in one step, and returns the new one. */
   change<Next extends T>(signal: AbortSignal, change: (value: T | undefined) => Next): Promise<Next> {

@@ -12,7 +12,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -20,16 +19,24 @@ import (
 )
 
 const (
-	payBob  = `wallet.pay({to: bob, amount: 5n}, "committed")`
-	paid    = `.then((o) => ["committed", "final"].includes(o.status))`
-	status  = `.then((o) => o.status)`
-	entered = `client.account(wallet.address).then((a) => kestrel.sentBy(a.committed))`
+	payBob = `wallet.pay({to: bob, amount: 5n}, "committed")`
+	paid   = `.then((o) => ["committed", "final"].includes(o.status))`
+	status = `.then((o) => o.status)`
+	// signed has the wallet's key sign an order apart from it.
+	signed = `((order) => wallet.draft(order).then(async ({draft}) =>
+		draft.signedWith(await signer.sign(Uint8Array.from(draft.hash.match(/../g), (byte) => parseInt(byte, 16))))[0]))`
 	// listen gathers events, and names each stream by its node's place in the config.
 	listen = `void (async () => {
 		window.heard = [];
 		for await (const e of client.events(wallet.address)) heard.push(e.type === "gap" ? "gap " + config.nodes.indexOf(e.node) : e.type);
 	})()`
 )
+
+// hasSpent holds the tab's wallet to its committed balance.
+func (p tab) hasSpent(net *devnettest.Net, sum uint64) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`client.account(wallet.address).then((a) => a.committed.balance === %dn)`, net.Manifest.Balance-sum))
+}
 
 func TestPaying(t *testing.T) {
 	t.Parallel()
@@ -44,44 +51,45 @@ func TestPaying(t *testing.T) {
 		placed := time.Now().UnixMilli()
 		for _, p := range tabs {
 			p.get(fmt.Sprintf(`void (window.all = Promise.all(Array.from({length: 10}, (_, i) =>
-				wallet.pay({key: "k" + i, ...(i %% 2 && {placed: new Date(%d)}), to: bob, amount: 1n}, "final"))))`, placed))
+				wallet.pay({key: "k" + i, ...(i %% 2 && {placed: new Date(%d)}), to: bob, amount: BigInt(i + 1)}, "final"))))`, placed))
 		}
 		for _, p := range tabs {
-			p.want(`all.then((outcomes) => outcomes.map((o) => o.status + o.id))`, tabs[0].get(`all.then((outcomes) => outcomes.map((o) => "final" + o.id))`))
+			p.want(`all.then((outcomes) => outcomes.every((o) => o.status === "final"))`, "true")
 		}
-		tabs[0].want(`client.balance(wallet.address).then((b) => [b.balance, kestrel.sentBy(b)])`, fmt.Sprintf("%d,10", opening-10*(1+net.Genesis.Fee)))
-		tabs[0].want(`wallet.unsettled().then((open) => open.length)`, "0")
+		tabs[0].want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-55-10*net.Genesis.Fee))
+		tabs[0].await(`client.postings(wallet.address).then(({rows}) => rows.length === 10)`)
 		for _, newestFirst := range []bool{false, true} {
-			tabs[0].want(fmt.Sprintf(`(async (ids) => {
-				for (let page = {more: true}; page.more; ids.push(...page.rows.map((row) => row.id)))
-					page = await client.history(wallet.address, {cursor: page.next, limit: 3, newestFirst: %t});
-				return ids.sort();
-			})([])`, newestFirst), tabs[0].get(`all.then((outcomes) => outcomes.map((o) => o.id).sort())`))
+			list := fmt.Sprintf(`(async (call, rows = []) => {
+				for (let page = {more: true}; page.more; rows.push(...page.rows))
+					page = await client[call](wallet.address, {cursor: page.next, limit: 3, newestFirst: %t});
+				return rows;
+			})`, newestFirst)
+			tabs[0].want(list+`("history").then((rows) => rows.map((row) => Number(row.payment.amount)).sort((a, b) => a - b))`, "1,2,3,4,5,6,7,8,9,10")
+			tabs[0].want(list+`("postings").then((rows) => rows.map((row) => row.fee).join(""))`, "1111111111")
 		}
 	})
 
-	run("each way not to pay is proven", func(t *testing.T) {
+	run("a split payment shows its whole references, and its fee once", func(t *testing.T) {
 		p := site.connect(t, net, 2, net.URLs...)
-		const outcome = `.then((o) => o.status + " " + o.reason)`
-		p.get(`window.signElsewhere = (order) => new kestrel.Wallet(client, signer, kestrel.memoryStore()).sign({...order, to: bob, amount: 1n})`)
-		p.get(`Promise.all(["a", "b", "c"].map((key) => signElsewhere({key, placed: window.placed ??= new Date()}))).then((all) => window.rivals = all)`)
-		p.want(`wallet.pay({key: "a", placed, to: bob, amount: 2n ** 63n + 1n}, "final")`+outcome, "dropped insufficient_funds")
-		p.want(`wallet.pay({key: "b", placed, to: bob, amount: 2n}, "final")`+status, "final")
-		p.want(`wallet.cancel({key: "c", placed, to: bob, amount: 1n}).then((o) => o.state)`, "cancelled")
-		p.want(`Promise.all(rivals.map((p) => client.settle(p, "final")`+outcome+`))`, "dropped replaced,dropped already_paid,dropped cancelled")
-		p.wantError(`signElsewhere({key: "b"}).then(() => new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "b", placed, to: bob, amount: 1n}, "final"))`, "KeyReused", "order of 2")
-		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-2-2*net.Genesis.Fee))
+		p.want(`wallet.pay({key: "split", transfers: [2n ** 200n, 7n].map((reference) => ({to: bob, amount: 3n, reference}))}).then((o) => window.done = o)`+status, "final")
+		p.await(`client.history(wallet.address).then(({rows}) => (window.rows = rows).length === 2)`)
+		p.want(`rows.map(({payment: p}) => [kestrel.kindOf(p), p.reference, kestrel.transferIn(p).reference.toString(2).length, kestrel.transferIn(p).transaction === done.id])`,
+			"transfer,7,3,true,transfer,0,201,true")
+		p.want(`client.feesOf([...rows, done])`, "2,0,2")
+		p.want(`client.feesOf(rows.slice(1))`, "0")
+		p.wantError(`wallet.pay({key: "car", to: bob, amount: 2n ** 63n})`, "NoFunds", `"car" needs more money`)
+		p.hasSpent(net, 8)
 	})
 
 	run("bad input and refusals", func(t *testing.T) {
 		dead := newLiar(t, net.URLs[0], hangingUp)
 		p := site.connect(t, net, 77, dead.url, net.URLs[0], net.URLs[1])
 		p.wantError(payBob, "Refusal", "unknown_sender")
-		p.want(`wallet.unsettled().then((open) => open.length)`, "0")
 		p.wantError(`client.balance(wallet.address)`, "Unknown", "has no final account")
 		p.wantError(`wallet.pay({to: bob, amount: 5}, "final")`, "RangeError", "want a bigint")
 		p.wantError(`wallet.pay({to: bob, amount: 2n ** 64n}, "final")`, "RangeError", "want a bigint")
-		p.wantError(`wallet.pay({to: bob, amount: 5n, expirySeconds: 60}, "final")`, "RangeError", "lasts 20 minutes")
+		p.wantError(`wallet.pay({to: bob, amount: 5n, reference: 2n ** 256n})`, "RangeError", "the reference is")
+		p.wantError(`wallet.pay({transfers: Array(1001).fill({to: bob, amount: 5n})})`, "RangeError", "up to 1000")
 		p.wantError(`wallet.pay({key: "a", placed: "today", to: bob, amount: 5n}, "final")`, "RangeError", "want a Date")
 		p.wantError(`client.history(bob, {cursor: "a&b"})`, "TypeError", "cursor")
 		p.wantError(`wallet.pay({to: bob, amount: 5n}, "done")`, "TypeError", "want committed or final")
@@ -89,87 +97,69 @@ func TestPaying(t *testing.T) {
 		p.wantError(`new kestrel.Client({...config, nodes: config.nodes.slice(1), genesis: {...config.genesis, chainID: bob}}).account(bob)`, "Refusal", "wrong_chain")
 	})
 
-	run("a call ends with its own signal, and signs nothing afterwards", func(t *testing.T) {
+	run("a call ends with its own signal, and sends nothing afterwards", func(t *testing.T) {
 		p := site.connect(t, net, 4, net.URLs...)
-		p.get(`wallet = new kestrel.Wallet(client, {...signer, sign: (id) => new Promise((resolve) => window.allow = () => resolve(signer.sign(id)))})`)
-		p.givesUp(`wallet.pay({key: "a", to: bob, amount: 2n}, "final", options)`, "waiting for the signer")
-		p.want(`(allow(), wallet.resume("final")).then(() => wallet.orders()).then((all) => all.map((o) => o.state + " " + o.payment))`, "recorded undefined")
+		p.wantError(`((stop) => new kestrel.Wallet(client, {...signer, sign: (hash) => new Promise((resolve) => {
+			window.allow = () => resolve(signer.sign(hash));
+			stop.abort();
+		})}).pay({key: "a", to: bob, amount: 2n}, "final", {signal: stop.signal}))(new AbortController())`, "GaveUp", "gave up")
+		p.want(`(allow(), wallet.pay({key: "b", to: bob, amount: 7n}))`+status, "final")
+		p.want(`wallet.outcome({key: "a"}).then((o) => o.state)`, "unpaid")
 	})
 
-	run("a payment whose tab has closed is sent again, and no node's word ends it", func(t *testing.T) {
-		p := site.connect(t, net, 5, newLiar(t, net.URLs[0], showing("pending", "")).url)
-		p.get(`wallet.sign({to: bob, amount: 1n}).then((p) => window.lost = p)`)
-		p.await(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(500)}).catch(() => wallet.unsettled()).then((open) => open.length === 1)`)
-		p.wantError(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(500)})`, "Unsettled", "may have paid")
-		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)
-		p.givesUp(`wallet.resume("final", options)`, "expired")
+	run("a key that only WebCrypto holds pays, and no node's word ends its order", func(t *testing.T) {
+		p := site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)
+		p.givesUp(`wallet.pay({key: "a", to: bob, amount: 1n}, "final", options)`, "(?s)^Unsettled.*expired")
 		p = site.connect(t, net, 5, net.URLs...)
-		p.want(payBob+paid, "true")
-		p.want(`wallet.resume("final").then(() => wallet.orders()).then((all) => all.map((o) => o.state))`, "paid,paid")
+		p.get(`crypto.subtle.generateKey("Ed25519", false, ["sign"]).then(async ({privateKey, publicKey}) => {
+			const address = Array.from(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey)), (byte) => byte.toString(16).padStart(2, 0)).join("");
+			window.held = new kestrel.Wallet(client, {address, sign: async (hash) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, hash))});
+		})`)
+		p.want(`wallet.pay({to: kestrel.formatAddress(held.address), amount: 9n}).then(() => held.pay({key: "a", to: bob, amount: 8n}))`+status, "final")
 	})
 
 	run("a cancel ends an order that no node has, for every device", func(t *testing.T) {
 		p := site.connect(t, net, 7, net.URLs...)
-		p.get(`wallet.sign({key: "a", to: bob, amount: 9n}).then((p) => window.lost = p)`)
-		p.want(`wallet.cancel("a").then((o) => o.state + " " + o.outcome.status)`, "cancelled final")
-		p.want(`client.settle(lost, "final")`+status, "dropped")
+		p.get(signed + `({key: "a", to: bob, amount: 9n}).then((t) => window.lost = t)`)
+		p.want(`wallet.cancel({key: "a"}).then((o) => o.state + " " + o.status)`, "cancelled final")
+		p.wantError(`client.submit(lost, "final")`, "Unknown", "order_closed")
 		site.fresh().connect(t, net, 7, net.URLs...).wantError(`wallet.pay({key: "a", to: bob, amount: 9n}, "final")`, "Cancelled", "")
-		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-net.Genesis.Fee))
+		p.want(signed+`({key: "b", to: bob, amount: 4n}).then((t) => client.submit(t, "final"))`+status, "final")
+		p.hasSpent(net, 4+2*net.Genesis.Fee)
 	})
 
 	run("a second device with a slow clock pays, and finds an order that the first has paid", func(t *testing.T) {
 		p := site.connect(t, net, 8, net.URLs...)
-		id := p.get(`wallet.pay(window.order = {key: "rent", to: bob, amount: 9n}, "committed").then((o) => o.id)`)
-		p.get(`(wallet = new kestrel.Wallet(client, signer, kestrel.memoryStore()), Date.now = ((now) => () => now() - 25 * 60_000)(Date.now))`)
-		p.want(`wallet.pay(order, "final").then((o) => o.id)`, id)
+		p.want(`wallet.pay(window.order = {key: "rent", to: bob, amount: 9n}, "committed")`+paid, "true")
+		p.get(`(wallet = new kestrel.Wallet(client = new kestrel.Client(config), signer), Date.now = ((now) => () => now() - 25 * 60_000)(Date.now))`)
+		p.want(`wallet.pay(order, "final")`+status, "final")
 		p.want(`wallet.pay({to: bob, amount: 9n}, "final")`+status, "final")
 		p.want(`wallet.pay({key: "old", placed: new Date(1000), to: bob, amount: 9n}, "final")`+status, "final")
-		p.want(entered, "3")
+		p.hasSpent(net, 30)
 	})
 
-	run("the browser is asked to keep the book", func(t *testing.T) {
+	run("the browser is asked to keep its store, whose steps no other enters", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
 		p.want(`new Promise((resolve) => { navigator.storage.persist = async () => resolve("asked"); kestrel.browserStore(); resolve("not asked"); })`, "asked")
-	})
-
-	run("the store lists the names with a prefix", func(t *testing.T) {
-		site.connect(t, net, 0, net.URLs...).want(`(async (store) => {
-			for (const name of ["book", "book.1", "book.f", "book2.1"]) await store.update(name, () => "text");
-			return store.names("book.");
-		})(kestrel.browserStore())`, "book.1,book.f")
-	})
-
-	run("the store's steps that wait share a turn, and one that throws spoils no other", func(t *testing.T) {
-		site.connect(t, net, 0, net.URLs...).want(`(async (store) => {
-			for (const name of ["x", "y"]) await store.update(name, () => name);
-			const {transaction} = IDBDatabase.prototype;
-			const turns = [];
-			IDBDatabase.prototype.transaction = function (...args) { turns.push(transaction.apply(this, args)); return turns.at(-1); };
-			const add = (name, more) => store.update(name, (text) => text + more()).then(() => "saved", () => "failed");
-			const said = await Promise.all([add("x", () => 1), add("x", () => { throw 1; }), add("y", () => 2), add("x", () => 3)]);
-			said.push(turns.length, ...await Promise.all([add("x", () => 4), add("y", () => turns.at(-1).abort())]));
-			for (const name of ["x", "y"]) await store.update(name, (text) => (said.push(text), text));
+		p.want(`(async (store) => {
+			const add = (more) => store.update("x", (text = "") => text + more()).then(() => "saved", () => "failed");
+			const said = await Promise.all([add(() => 1), add(() => { throw 1; }), add(() => 1)]);
+			await store.update("x", (text) => (said.push(text), text));
 			return said;
-		})(kestrel.browserStore())`, "saved,failed,saved,saved,1,failed,failed,x13,y2")
+		})(kestrel.browserStore())`, "saved,failed,saved,11")
 	})
 
-	run("the record of version 0.1 opens whole", func(t *testing.T) {
+	run("the record of version 0.1 is exported", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
-		must.Get(net.Client().Settle(net.Context, byNonce(net, 0, 0, 7), client.Final))
 		p.get(`(async () => {
-			window.claims = [{payment: kestrel.parsePayment(` + "`" + text(byNonce(net, 0, 1, 2)) + "`" + `), sent: true},
-				{payment: kestrel.parsePayment(` + "`" + text(byNonce(net, 0, 2, 3)) + "`" + `), sent: false}];
+			const claims = [{payment: ` + text(byNonce(net, 0, 1, 2)) + `, sent: true}];
 			const opening = indexedDB.open("kestrel");
 			opening.onupgradeneeded = () => opening.result.createObjectStore("records")
 				.put(kestrel.toJSON({floor: 1n, claims}), client.genesis.chainID + "/" + wallet.address);
 			await new Promise((resolve) => opening.onsuccess = resolve);
 			opening.result.close();
 		})()`)
-		const orders = `wallet.orders().then((all) => all.map((o) => o.amount + " " + o.state))`
-		p.want(`wallet.resume("final").then(() => `+orders+`)`, "2 paid,3 signed")
-		p.want(`Promise.all([wallet.settle(claims[1].payment, "final"), wallet.pay({key: "a", to: bob, amount: 1n}, "final")]).then(() => `+orders+`)`,
-			"2 paid,3 paid,1 paid")
-		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-13-5*net.Genesis.Fee)) // with the conversion
+		p.want(`kestrel.exportBook(client, wallet.address).then((file) => JSON.parse(file).orders.map((o) => [o.amount, o.state, o.payment.nonce]))`, "2,open,1")
 	})
 
 	run("an anchor that has lost the start of its log is asked anew", func(t *testing.T) {
@@ -198,13 +188,12 @@ func TestPaying(t *testing.T) {
 		p.want(balance, "true")
 	})
 
-	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {
+	run("what has no proof takes two nodes, and no refusal says that an order is unpaid", func(t *testing.T) {
 		liar := func(tell lie) string { return newLiar(t, net.URLs[0], tell).url }
 		site.connect(t, net, 6, liar(inflating), net.URLs[1]).givesUp(`client.account(wallet.address, options)`, "(?s)it says.*it says")
-		signed := site.connect(t, net, 6, net.URLs...).get(`wallet.sign({to: bob, amount: 1n}).then(kestrel.toJSON)`)
-		settle := fmt.Sprintf(`client.settle(kestrel.parsePayment(%q), "final", options)`, signed)
-		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(settle, "(?s)bad_signature.*Failed to fetch")
-		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url, liar(showing("final", "{}"))).givesUp(settle, "after:\nbad_signature")
+		const pay = `wallet.pay({key: "a", to: bob, amount: 1n}, "final", options)`
+		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(pay, "(?s)bad_signature.*Failed to fetch")
+		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url).wantError(`((options) => `+pay+`)({})`, "Unsettled", "bad_signature")
 	})
 
 	run("a lying node", func(t *testing.T) {
@@ -234,7 +223,7 @@ func TestPaying(t *testing.T) {
 			p := site.connect(t, net, 3, liar.url, net.URLs[1], net.URLs[2])
 			p.get(`wallet = new kestrel.Wallet(new kestrel.Client({...config, patienceMs: 1000}), signer)`)
 			p.want(payBob+paid, "true")
-			p.want(`client.wait(`+"`${(await wallet.orders()).at(-1).outcome.id}`"+`, "final").then(() => client.balance(wallet.address)).then(kestrel.sentBy)`, fmt.Sprint(i+2))
+			honest.hasSpent(net, uint64(i+2)*(5+net.Genesis.Fee))
 			if liar.calls.Load() < 2 {
 				t.Errorf("liar %d was hardly asked", i)
 			}
@@ -256,19 +245,19 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	p.await(`heard.includes("gap 1")`)
 	p.want(payBob+paid, "true")
 	p.await(`heard.includes("payment")`)
-	p.want(entered, "1")
+	p.hasSpent(net, 6)
 	alone.givesUp(`client.account(wallet.address, options)`, "cut off|not_ready")
 	heal()
 
 	// A node forgets its pending payments when it restarts. This one waits for its date.
 	alone.get(listen)
-	alone.get(`void (window.waiting = wallet.pay({key: "k", placed: new Date(Date.now() + 4000), to: bob, amount: 2n}, "final", {onChange: () => window.taken = true}))`)
+	alone.get(`void (window.waiting = wallet.pay({key: "k", placed: new Date(Date.now() + 4000), to: bob, amount: 2n}, "final", {onSending: () => window.taken = true}))`)
 	alone.await(`window.taken && heard.includes("block")`)
 	net.Process(0).Kill()
 	must.Pass(t, net.Start(0))
 	alone.want(`waiting.then((o) => window.done = o)`+status, "final")
 	alone.await(`heard.lastIndexOf("gap 0") > 0 && heard.lastIndexOf("block") > heard.lastIndexOf("gap 0")`)
-	alone.want(entered, "2")
+	alone.hasSpent(net, 9)
 
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
@@ -276,7 +265,7 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 
 	// Its last anchored set still commits, if the witnesses have the block.
 	alone.want(`wallet.pay({key: "last", placed: new Date(), to: bob, amount: 3n}, "committed").then((o) => window.last = o)`+status, "committed")
-	alone.want(entered, "3")
+	alone.hasSpent(net, 13)
 	id := alone.get(`last.id`)
 	site.connect(t, net, 5, net.URLs...).want(`client.receipt("`+id+`")`+status, "committed")
 	rewriting := func(node int, path, field string) string {
@@ -308,9 +297,9 @@ func TestAReset(t *testing.T) {
 	p := site.connect(t, net, 0, net.URLs...)
 	p.get(listen)
 	net.Hold()
-	p.get(`void (window.seen = [], window.paying = wallet.pay({key: "a", to: bob, amount: 5n}, "final", {onChange: (o) => {
-		window.id = o.id;
-		if (o.block) seen.push(o.status + " " + o.block.fork);
+	p.get(`void (window.seen = [], window.paying = wallet.pay({key: "a", to: bob, amount: 5n}, "final", {onSending: (_, [id]) => {
+		window.id = id;
+		client.wait(id, "final", {onChange: (o) => o.block && seen.push(o.status + " " + o.block.fork)}).catch(() => {});
 	}}))`)
 	p.await(`seen.includes("committed 0")`)
 	id := p.get(`id`)
@@ -340,12 +329,12 @@ func TestAReset(t *testing.T) {
 	word.Store("committed")
 	replay.givesUp(`client.wait("`+id+`", "committed", options)`, "not of the fork")
 
-	// The order may be in no block now, and a wallet with no book must still not pay it again.
+	// The order may be in no block now, and another wallet must still not pay it again.
 	p.get(`void (window.second = new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "a", to: bob, amount: 5n}, "final"))`)
 	net.Release()
 	p.want(`paying`+status, "final")
-	p.want(`second.then((o) => o.status + " " + o.id)`, "final "+id)
-	p.want(`seen.at(-1).startsWith("final") && seen.at(-1) !== "final 0"`, "true")
+	p.want(`second`+status, "final")
+	p.await(`seen.at(-1).startsWith("final") && seen.at(-1) !== "final 0"`)
 	p.await(`heard.includes("reset")`)
 	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
 }
@@ -358,7 +347,8 @@ func TestPrunedHistory(t *testing.T) {
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
 	})
 	p := site.connect(t, net, 0, net.URLs...)
-	p.want(`wallet.sign({key: "a", to: bob, amount: 5n}).then((p) => client.settle(window.old = p, "final"))`+status, "final")
+	p.want(`wallet.pay(window.dated = {key: "a", placed: new Date(), to: bob, amount: 5n}).then((o) => window.old = o)`+status, "final")
+	p.want(`wallet.pay(window.lasting = {key: "b", to: bob, amount: 7n})`+status, "final")
 	anchored := p.get(`client.balance(wallet.address).then((b) => b.block.height)`)
 	for _, node := range net.URLs {
 		devnettest.Eventually(t, "pruning", func() bool {
@@ -368,13 +358,12 @@ func TestPrunedHistory(t *testing.T) {
 		})
 	}
 	// It paid, so nothing may read as if it had not.
-	p.wantError(`client.receipt(client.idOf(old))`, "Unknown", "they keep nothing older")
-	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "has paid this order")
-	p.get(`wallet = new kestrel.Wallet(client, signer, kestrel.memoryStore())`)
-	p.wantError(`wallet.pay({key: "a", to: bob, amount: 5n}, "final")`, "NeedsArchive", "has paid this order")
-	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
+	p.wantError(`client.receipt(old.id)`, "Unknown", "they keep nothing older")
+	p.wantError(`wallet.pay(dated)`, "NeedsArchive", "has paid this order")
+	p.want(`wallet.pay(lasting).then((o) => [o.status, o.earlier])`, "final,true")
 	// The ledger's table still shows that this one is new.
-	p.want(`wallet.pay({key: "b", to: bob, amount: 5n}, "final")`+status, "final")
+	p.want(`wallet.pay({...dated, key: "c"})`+status, "final")
+	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+17))
 }
 
 // byNonce is a payment to bob, as a released wallet would sign it.

@@ -15,7 +15,7 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 	site, net := openSite(t), devnettest.Start(t, time.Minute)
 	const unfunded, withdraw = 1000, `wallet.withdraw({key: "out", amount: 70n})`
 	p, owner := site.connect(t, net, unfunded, net.URLs...), devnettest.Wallet(unfunded).Public()
-	p.wantError(withdraw, "Refusal", "escrow_closed")
+	site.connect(t, net, 0, net.URLs...).wantError(withdraw, "Refusal", "escrow_closed")
 	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
 	id := net.Deposit(api.Deposit{ID: "wire", To: owner, Amount: 500})
 
@@ -36,8 +36,9 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 
 	net.ChangeRules(chain.Settings{"opening_fee": "50"})
 	p.await(`client.rules().then((r) => r.inForce.opening_fee === 50n)`)
-	p.wantError(`wallet.withdraw({key: "all", to: bob, amount: 328n})`, "RangeError", "opening fee")
-	p.want(`wallet.withdraw({key: "all", to: bob, amount: 327n})`+status, "final")
+	// Its record and the exit's account each cost that.
+	p.wantError(`wallet.withdraw({key: "all", to: bob, amount: 278n})`, "NoFunds", "stays open")
+	p.want(`wallet.withdraw({key: "all", to: bob, amount: 277n})`+status, "final")
 
 	net.ChangeRules(chain.Settings{"max_outflow": "0"})
 	other := site.fresh().connect(t, net, unfunded, net.URLs...)

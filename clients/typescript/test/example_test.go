@@ -186,32 +186,47 @@ func TestTheExample(t *testing.T) {
 			d = d.load().unlock()
 			d.says("#payments", "paid 40 to "+payee)
 			d.submit("pay", "to", payee, "amount", amount, "order", "invoice 7")
-			d.lists("40 PAID")
+			d.lists(map[string]string{"40": "40 PAID", "41": "41 REFUSED"}[amount])
 		}
-		d.says("#orders", "What you entered has not been paid")
+		d.says("#orders", "is already an order with other terms")
 		d.MustReload().MustWaitLoad()
-		d.says("#orders", "What you entered has not been paid")
+		d.says("#orders", "is already an order with other terms")
 		d.submit("pay", "to", payee, "amount", "40")
-		d.lists("40 PAID, 40 PAID")
+		d.lists("40 PAID, 41 REFUSED")
 		d.spent(80, 2)
-		d.await(`payments.children.length === 2`)
+		d.await(`payments.children.length === 4`) // with the fees
 		d.picture("named")
 	})
 
-	run("a key that has paid by nonce says that it will convert, and holds a like order", func(d desk) {
+	run("a key that has paid by nonce pays nothing, and offers its book for the migration", func(d desk) {
 		must.Get(net.Client().Settle(net.Context, byNonce(net, d.wallet, 0, 40), client.Final))
 		d = d.load().unlock()
-		d.await(`!converting.hidden`)
-		d.picture("converting")
+		d.await(`!migrating.hidden`)
+		d.says("#payments", "and the fee of 1")
 		d.submit("pay", "to", keys.FormatAddress(devnettest.Wallet(9).Public()), "amount", "40", "order", "rent")
-		d.lists("40 Held")
-		d.says("#orders", "with no reference some time after ")
-		d.says("#payments", "converted this key")
-		d.picture("held")
-		d.press("That was this order")
-		d.lists("40 PAID")
-		d.spent(40, 2)
-		d.await(`converting.hidden`)
+		d.lists("40 Not sent")
+		d.says("#orders .problem", "kestrel wallet migrate")
+		d.picture("migrating")
+		d.want(`new Promise((resolve) => {
+			HTMLAnchorElement.prototype.click = function () { resolve(fetch(this.href).then((file) => file.json()).then((book) => book.format)) };
+			document.getElementById("export").click();
+		})`, "kestrel-book-export/1")
+		d.spent(40, 1)
+	})
+
+	run("an order from long ago is looked up, and sent only if it is asked for again", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "11", "order", "old")
+		d.lists("11 Sending")
+		d.MustEvalOnNewDocument(`Date.now = ((now) => () => now() + 21 * 60_000)(Date.now)`)
+		d.MustReload().MustWaitLoad()
+		d.node.set(noFault)
+		d.submit("pay", "to", payee, "amount", "12")
+		d.lists("12 PAID, 11 Open")
+		d.spent(12, 1)
+		d.press("Send")
+		d.lists("12 PAID, 11 PAID")
 	})
 
 	run("final payments are called none only once they have been read", func(d desk) {
@@ -320,13 +335,14 @@ func TestTheExample(t *testing.T) {
 
 	run("a site keeps its own database named kestrel, and a store that hangs ends with the call", func(d desk) {
 		p := d.site.connect(d.t, net, d.wallet, d.node.url)
-		p.want(`wallet.orders().then(() => indexedDB.databases()).then((all) => all.some((db) => db.name === "kestrel"))`, "false")
+		p.want(`kestrel.exportBook(client, wallet.address).then(() => indexedDB.databases()).then((all) => all.some((db) => db.name === "kestrel"))`, "false")
 		p.get(`new Promise((resolve) => {
 			const opening = indexedDB.open("kestrel", 3);
 			opening.onupgradeneeded = () => opening.result.createObjectStore("birds");
 			opening.onsuccess = resolve;
 		})`)
 		p.want(`wallet.pay({key: "a", to: bob, amount: 5n}, "committed")`+paid, "true")
+		p.want(`kestrel.exportBook(client, wallet.address).then((file) => JSON.parse(file).orders.length)`, "0")
 		p.get(`wallet = new kestrel.Wallet(client, signer, {update: () => new Promise(() => {})})`)
 		p.givesUp(`wallet.pay({to: bob, amount: 5n}, "final", options)`, "the wallet's store")
 	})

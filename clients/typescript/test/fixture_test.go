@@ -41,7 +41,7 @@ func esbuild(t *testing.T, args ...string) (dir string) {
 	}
 	// Go would reuse an old result unless the test itself has looked at the files that changed.
 	for _, source := range slices.Concat(must.Get(filepath.Glob("../*/*.ts")), must.Get(filepath.Glob("model/*.ts")), must.Get(filepath.Glob("testdata/*")),
-		[]string{"../package-lock.json", "../../../chain/testdata/orders.json", "../../../client/testdata/verdicts.json"}) {
+		[]string{"../package-lock.json", "../../../chain/testdata/orders.json", "../../../client/testdata/wallet.json"}) {
 		must.Get(os.Stat(source))
 	}
 	dir = t.TempDir()

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -62,10 +63,10 @@ func showing(status, proof string) lie {
 		switch path := r.URL.Path; {
 		case strings.HasSuffix(path, "/proof"):
 			say(w, proof)
-		case strings.HasPrefix(path, "/v1/payments"):
-			say(w, `{"id":"`+strings.Repeat("0", 64)+`","status":"`+status+`"}`)
+		case strings.HasPrefix(path, "/v1/payments"), path == "/v1/transactions":
+			say(w, `{"id":"`+strings.Repeat("0", 64)+`","status":"`+status+`","proof":`+cmp.Or(proof, "null")+`}`)
 		default:
-			say(w, truth(path))
+			say(w, truth(r.URL.RequestURI()))
 		}
 	}
 }
@@ -73,12 +74,12 @@ func showing(status, proof string) lie {
 var figures = regexp.MustCompile(`("balance":"|"nonce":)[1-9]`)
 
 func inflating(w http.ResponseWriter, r *http.Request, truth func(string) string) {
-	say(w, figures.ReplaceAllString(truth(r.URL.Path), "${1}77"))
+	say(w, figures.ReplaceAllString(truth(r.URL.RequestURI()), "${1}77"))
 }
 
 func refusing(w http.ResponseWriter, r *http.Request, truth func(string) string) {
 	if r.Method == http.MethodGet {
-		say(w, truth(r.URL.Path))
+		say(w, truth(r.URL.RequestURI()))
 		return
 	}
 	w.WriteHeader(http.StatusBadRequest)
@@ -88,7 +89,7 @@ func refusing(w http.ResponseWriter, r *http.Request, truth func(string) string)
 // callingExpired gives no proof of that, not even the account's, which has the anchored time.
 func callingExpired(w http.ResponseWriter, r *http.Request, truth func(string) string) {
 	if r.Method == http.MethodGet && !strings.HasSuffix(r.URL.Path, "/proof") {
-		say(w, truth(r.URL.Path))
+		say(w, truth(r.URL.RequestURI()))
 		return
 	}
 	w.WriteHeader(http.StatusUnprocessableEntity)

@@ -1,18 +1,15 @@
 package test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 var (
@@ -26,26 +23,25 @@ type played struct {
 }
 
 var toReach = []string{
-	"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped insufficient_funds", "held for a match",
-	"paid by nonce", "KeyReused", "NeedsArchive",
+	"paid", "committed", "plain final", "Unsettled", "NoFunds", "cancel: cancelled", "cancel: paid", "KeyReused", "NeedsArchive",
 }
 
 // play runs the stories and some seeds. They and the checks are in model/.
-func play(t *testing.T, seeds int, open string) *played {
+func play(t *testing.T, seeds int) *played {
 	dir := esbuild(t, "model/main.ts", "--alias:@noble/curves/ed25519.js=./model/curves.ts", "--out-extension:.js=.mjs")
-	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(seeds), open)
+	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(seeds))
 	node.Stderr = t.Output()
 	out, err := node.Output()
 	must.Pass(t, err)
 	return read[played](string(out))
 }
 
-func TestTheBookOfOrders(t *testing.T) {
+func TestTheWalletsStories(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
 	t.Parallel()
-	played := play(t, *seeds, "")
+	played := play(t, *seeds)
 	for _, name := range slices.Sorted(maps.Keys(played.Endings)) {
 		if failure := played.Endings[name]; failure != "" {
 			t.Errorf("%s: %s", name, failure)
@@ -57,19 +53,4 @@ func TestTheBookOfOrders(t *testing.T) {
 			t.Errorf("no seed reached %q", what)
 		}
 	}
-}
-
-func TestOpenManyDatedOrdersBlockUndatedOnes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it is slow")
-	}
-	t.Parallel()
-	const story = "many dated orders"
-	var wrong error
-	if failure := play(t, 0, story).Endings[story]; strings.HasPrefix(failure, "NeedsArchive") {
-		wrong = errors.New("the key's only book needs an archive")
-	} else if failure != "" {
-		t.Fatal(failure)
-	}
-	openbug.Expect(t, wrong)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"strconv"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -19,8 +18,7 @@ type orderVectors struct {
 	Genesis string
 	Orders  []struct {
 		orderTerms
-		Since     uint64
-		Pay, Void chain.Payment
+		Pay chain.Payment
 	}
 	Forms []struct {
 		Payment chain.Payment
@@ -49,6 +47,8 @@ type orderTerms struct {
 	Reference uint64    `json:"reference,string"`
 }
 
+func keyText(key chain.OrderKey) string { return fmt.Sprintf("%d-%d", key.Series, key.Number) }
+
 // The Go side's own test holds it to the vectors' verdicts. Each of their proofs is also spoilt in every way.
 func TestTheSharedVectorsOfOrders(t *testing.T) {
 	t.Parallel()
@@ -57,8 +57,7 @@ func TestTheSharedVectorsOfOrders(t *testing.T) {
 	s, payer := &story{checker: receiptproof.NewChecker(g, keys.Verifier{})}, v.Orders[0].Pay.From
 	var questions []question
 	for _, o := range v.Orders {
-		ids := fmt.Sprint(o.Pay.ID(g.ChainID()), o.Void.ID(g.ChainID()))
-		questions = append(questions, ask("order", ids, nil, payer.String(), text(o.orderTerms), strconv.FormatUint(o.Since, 10)))
+		questions = append(questions, ask("order", keyText(o.Pay.OrderKey()), nil, payer.String(), text(o.orderTerms)))
 	}
 	for _, form := range v.Forms {
 		questions = append(questions, ask("kind", form.Kind, nil, text(form.Payment)))
@@ -119,18 +118,17 @@ func TestTheSharedVectorsOfWallets(t *testing.T) {
 			Key    chain.OrderKey
 			Valid  bool
 		}
-		Salts []struct {
-			ID             string
-			Nonce, Expires uint64
-		}
+		Mistyped map[string]bool
 	}](string(must.Get(os.ReadFile("../../../client/testdata/wallet.json"))))
 	var questions []question
 	for _, id := range v.IDs {
-		want := map[bool]string{true: fmt.Sprintf("%d-%d", id.Key.Series, id.Key.Number), false: refused}[id.Valid]
+		want := map[bool]string{true: keyText(id.Key), false: refused}[id.Valid]
 		questions = append(questions, ask("key", want, nil, v.Payer, id.ID, text(id.Placed)))
 	}
-	for _, salt := range v.Salts {
-		questions = append(questions, ask("salt", text(salt.Expires>>32), nil, v.Payer, salt.ID, text(salt.Nonce)))
+	for id, mistyped := range v.Mistyped {
+		if mistyped {
+			questions = append(questions, ask("key", refused, nil, v.Payer, id, "0"))
+		}
 	}
 	wantAnswers(t, fileOf(newStory(1).Genesis), questions)
 }

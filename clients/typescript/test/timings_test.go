@@ -35,9 +35,9 @@ func TestTimings(t *testing.T) {
 	p.time("pay a dated order, committed", `wallet.pay({key: kestrel.newSeed(), placed: new Date(), to: bob, amount: 5n}, "committed")`)
 	p.time("pay, final", `wallet.pay({to: bob, amount: 5n}, "final").then((o) => window.done = o)`)
 	for _, call := range []string{
-		`client.receipt(done.id)`, `client.wait(done.id, "final")`, `client.settle(done.payment, "final")`, `client.balance(bob)`, `client.account(bob)`,
+		`client.receipt(done.id)`, `client.wait(done.id, "final")`, `client.balance(bob)`, `client.account(bob)`,
 		`(async () => { for await (const e of client.events(bob)) break })()`,
-		`wallet.orders()`, `client.history(bob, {limit: 10})`,
+		`wallet.outcome(done.key)`, `client.history(bob, {limit: 10})`,
 	} {
 		p.time(call, call)
 	}
@@ -46,10 +46,6 @@ func TestTimings(t *testing.T) {
 		return Math.round(performance.now() - began);
 	})(performance.now())`))
 	p.time("pay again, once paid", `wallet.pay({key: done.key, to: bob, amount: 5n}, "final")`)
-	p.get(`void (wallet = new kestrel.Wallet(client, kestrel.signerOf("` + seedOf(1) + `")))`)
-	p.time("sign", `wallet.sign({to: bob, amount: 5n})`)
-	p.get(`Promise.all(Array.from({length: 500}, () => wallet.sign({to: bob, amount: 5n}, {signal: AbortSignal.timeout(80_000)})))`)
-	p.time("sign, with 500 unsettled", `wallet.sign({to: bob, amount: 5n})`)
 
 	for _, validators := range []int{4, 150, 1000} {
 		s := newStory(validators)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // hasten makes the page's calls for orders give up after a second, but not before an order is listed: a busy machine may take that long to save one.
@@ -131,9 +133,9 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 	})
 
 	run("a list that may be cut short says so", func(d desk) {
-		p := d.site.connect(d.t, d.net, d.wallet, d.node.url)
-		p.want(`Promise.all(Array.from({length: 60}, () => wallet.pay({to: bob, amount: 1n}, "final"))).then(() => wallet.orders()).then((all) => all.length)`, "50")
-		d.load().unlock().await(`document.querySelector("#older")?.hidden === false`)
+		d.site.connect(d.t, d.net, d.wallet, d.node.url).get(`kestrel.browserStore().update("example/" + client.genesis.chainID + "/" + wallet.address,
+			() => JSON.stringify(Array.from({length: 60}, (_, i) => ({key: "k" + i, to: bob, amount: "1", reference: "0", state: "paid"}))))`)
+		d.load().unlock().await(`!older.hidden && orders.children.length === 50`)
 	})
 }
 
@@ -152,7 +154,7 @@ func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
 		d.says("#orders", "within 30 seconds")
 	})
 
-	run("a cancel that found the account empty cost nothing", func(d desk) {
+	run("a cancel that finds the account empty does not pass for done", func(d desk) {
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", strconv.FormatUint(net.Manifest.Balance-net.Genesis.Fee, 10))
 		d.says("#orders", "PAID")
@@ -163,22 +165,24 @@ func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
 		d.says("#orders", "Cancelling")
 		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
 		d.node.set(noFault)
-		d.says("#orders", "The cancel cost nothing")
+		d.says("#orders .problem", "does not cover the cancel's fee")
+		d.want(`orders.querySelector(".state").textContent`, "Cancelling")
 	})
 
 	run("a cancel of an order that was never sent shows its fee", func(d desk) {
-		p := d.site.connect(d.t, net, d.wallet, d.node.url)
-		p.want(`wallet.sign({key: "k", to: bob, amount: 5n}).then(() => wallet.cancel("k")).then(({state}) => state)`, "cancelled")
-		p.want(`wallet.pay({key: "behind", to: bob, amount: 7n}, "final")`+status, "final")
 		d = d.load().unlock()
-		d.lists("7 PAID, 5 CANCELLED")
-		d.spent(7, 2)
-		d.says("#orders", "cost the fee of 1")
-		d.says("#payments", "cancelled an order, which cost the fee of 1")
+		d.node.set(outage)
+		d.submit("pay", "to", payee, "amount", "5")
+		d.press("Cancel")
+		d.says("#orders", "Nothing has been sent for it")
+		d.node.set(noFault)
+		d.lists("5 CANCELLED")
+		d.spent(0, 1)
+		d.says("#payments", "paid a fee of 1")
 		d.picture("cancelled")
 	})
 
-	run("a row has its payment's ID and time, and 0 is not paid", func(d desk) {
+	run("a row has its transaction's ID and time, and 0 is not paid", func(d desk) {
 		d = d.load()
 		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", " , ", "seed", seedOf(d.wallet))
 		d.says("#setup .problem", "give at least one")
@@ -187,16 +191,23 @@ func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
 		d.says("#pay .problem", "Amount: 0 would pay nothing")
 		d.submit("pay", "amount", "5")
 		d.lists("5 PAID")
-		page := must.Get(net.Client().History(net.Context, client.Query{Account: devnettest.Wallet(d.wallet).Public()}))
+		d.says("#payments", "paid 5")
+		page := must.Get(net.Client(net.URLs[d.wallet%len(net.URLs)]).History(net.Context, client.Query{Account: devnettest.Wallet(d.wallet).Public()}))
 		receipt := page.Outcomes[0].Receipt
-		d.says("#orders", receipt.ID.String())
+		paid, _ := tx.ReadTransfer(page.Outcomes[0].Payment)
+		d.says("#orders", paid.Transaction.String())
 		d.await(fmt.Sprintf(`orders.textContent.includes(new Date(%d).toLocaleString())`, receipt.Time))
 	})
 
 	run("a cancel that came too late says so", func(d desk) {
 		d = d.load().unlock()
+		var posted atomic.Bool
 		d.node.set(func(w http.ResponseWriter, r *http.Request) bool {
-			return r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/payments/") && outage(w, r)
+			if r.Method == http.MethodPost {
+				r.URL.RawQuery = "" // so its answer has no proof
+				posted.Store(true)
+			}
+			return posted.Load() && strings.HasSuffix(r.URL.Path, "/records") && outage(w, r)
 		})
 		d.submit("pay", "to", payee, "amount", "5")
 		d.spent(5, 1)
@@ -222,6 +233,9 @@ func TestTheExampleShowsWhatIsOnlyCommitted(t *testing.T) {
 		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", d.node.url, "seed", fmt.Sprintf("%x", key.Seed()))
 		d.says("#committed", "100")
 		d.await(`balance.textContent === "Balance (final): 0"`)
+		net.Release()
+		d.await(`balance.textContent === "Balance (final): 100"`)
+		net.Hold()
 		d.node.set(losingPosts)
 		d.submit("pay", "to", payee, "amount", "5")
 		d.lists("5 Sending")
@@ -251,8 +265,8 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		d.lists("6 Sending, 5 Committed")
 		d.press("Cancel")
 		d.lists("6 Cancelling, 5 Committed")
-		d.says("#orders", "costs the fee of 1")
-		d.says("#orders", "Still waiting for the cancel, a payment of 0")
+		d.says("#orders", "costs the fee")
+		d.says("#orders", "Still waiting for the cancel")
 
 		d.node.set(outage)
 		net.Register()
@@ -263,7 +277,7 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		d.node.set(noFault)
 		net.Release()
 		d.lists("6 CANCELLED, 5 PAID")
-		d.says("#orders", "cost the fee of 1")
+		d.spent(5, 2)
 	})
 }
 
@@ -299,8 +313,8 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).CancelOrder(net.Context, client.Order{Key: "rent"}))
 		d = d.load().unlock()
 		payNamed(d, "41", "rent")
-		d.lists("41 NOT SENT")
-		d.says("#orders", "This name was used before")
+		d.lists("41 CANCELLED")
+		d.says("#orders", "This name was cancelled elsewhere")
 		d.want(`/\bfee\b/.test(orders.textContent)`, "false") // the cancel's ID is hex, and may spell the word
 		d.picture("cancelled-elsewhere")
 	})
@@ -310,22 +324,26 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		d.node.set(losingPosts)
 		payNamed(d, "9", "wage")
 		d.lists("9 Sending")
+		d.node.set(outage)
 		order := client.Order{Key: "wage", Placed: time.Now(), To: devnettest.Wallet(100).Public(), Amount: 9}
 		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).Pay(net.Context, order, client.Final))
 		d.press("Cancel")
 		d.lists("9 Cancelling")
 		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
 		d.node.set(noFault)
-		d.says("#orders .problem", "has paid under this name")
+		d.lists("9 REFUSED")
+		d.says("#orders", "is already an order with a date")
 	})
 
-	run("an order that did not pay says how to pay it", func(d desk) {
+	run("an order that lacks money says that it stays open", func(d desk) {
 		d = d.load().unlock()
 		payNamed(d, "2000000000000", "car")
-		d.lists("2,000,000,000,000 NOT PAID")
-		d.says("#orders", "under a new name")
+		d.lists("2,000,000,000,000 Needs money")
+		d.says("#orders", "may pay as soon as")
+		d.press("Cancel")
+		d.lists("2,000,000,000,000 CANCELLED")
 		payNamed(d, "2000000000000", "car")
-		d.says("#pay .problem", "did not pay. To pay it, give it a new name")
+		d.says("#pay .problem", "was cancelled. To pay it, give it a new name")
 	})
 
 	run("a wallet with no account answers a cancel, and notices its first funds", func(d desk) {
@@ -335,7 +353,8 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		d.submit("pay", "to", payee, "amount", "11")
 		d.says("#orders .problem", "no account")
 		d.press("Cancel")
-		d.says("#orders .problem", "Nothing was cancelled")
+		d.await(`!orders.querySelector("button")?.disabled && orders.querySelector(".problem").textContent.includes("can't send or cancel")`)
+		d.lists("11 Not sent")
 		d.picture("no-account")
 		must.Get(net.Client().Wallet(devnettest.Wallet(funder)).Pay(net.Context, client.Order{To: devnettest.Wallet(1001).Public(), Amount: 100}, client.Final))
 		d.await(`balance.textContent.endsWith(" 100") && !orders.textContent.includes("no account")`)

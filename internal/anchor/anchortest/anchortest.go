@@ -48,32 +48,33 @@ func (c *Chain) Registration(i int, stake chain.Stake, nonce uint64) chain.Regis
 	return r
 }
 
-// Certify returns the precommits of the first signers members of set.
+// Certify returns the precommits of the first signers voters of set.
 func (c *Chain) Certify(block chain.Header, set *chain.Set, signers int) chain.Certificate {
 	cert := chain.Certificate{Header: block, Step: chain.Precommit}
 	c.Sign(&cert, set, signers)
 	return cert
 }
 
-// Sign replaces a certificate's signatures with those of the first signers members of set.
+// Sign replaces a certificate's signatures with those of the first signers voters of set.
 func (c *Chain) Sign(cert *chain.Certificate, set *chain.Set, signers int) {
 	digest := cert.Ballot().Digest(c.ID)
 	cert.Signers, cert.Signatures = nil, nil
-	for i := range signers {
+	for _, v := range set.Voters()[:signers] {
+		i, _ := set.Index(v.Key)
 		cert.Signers = append(cert.Signers, uint16(i))
-		cert.Signatures = append(cert.Signatures, c.byKey[set.At(i).Key].Sign(digest))
+		cert.Signatures = append(cert.Signatures, c.byKey[v.Key].Sign(digest))
 	}
 }
 
 // Commit returns the certificate of a block that its whole set has signed.
 func (c *Chain) Commit(log *anchor.Log, block chain.Header) chain.Certificate {
 	set := log.SetAt(block.SetCursor)
-	return c.Certify(block, set, set.Len())
+	return c.Certify(block, set, len(set.Voters()))
 }
 
 // Custodians returns the word of a block's whole set that it holds that block.
 func (c *Chain) Custodians(log *anchor.Log, block chain.Header) (custodians []anchor.Custodian) {
-	for _, v := range log.SetAt(block.SetCursor).Members() {
+	for _, v := range log.SetAt(block.SetCursor).Voters() {
 		custodians = append(custodians, anchor.Custodian{Key: v.Key, Custody: anchor.SignCustody(c.ID, c.byKey[v.Key], block)})
 	}
 	return custodians

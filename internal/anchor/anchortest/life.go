@@ -43,7 +43,7 @@ func (l *Life) Run(span time.Duration) []anchor.Entry {
 		l.prove()
 		l.Now = l.Now.Add(l.ProofEvery)
 	}
-	if s := l.log.Summarize(l.Anchor, anchor.DefaultPeriod); s != nil {
+	for s := l.log.Summarize(l.Anchor, anchor.DefaultPeriod); s != nil; s = l.log.Summarize(l.Anchor, anchor.DefaultPeriod) {
 		must.Do(l.log.StartFrom(s))
 	}
 	return l.written
@@ -93,7 +93,7 @@ func (l *Life) prove() {
 	if l.Left%resetEvery == 0 {
 		cursor = parent.Cursor
 	}
-	block, count := l.log.Child(parent, cursor), uint64(l.ProofEvery/time.Second)
+	block, count := l.log.Child(parent, cursor), uint64(max(l.ProofEvery/time.Second, 1))
 	block.Height, block.Carrying, block.Tip = parent.Height+chain.Height(count), false, chain.BatchRef{ID: block.Parent, Seq: parent.Tip.Seq + count}
 	l.write(anchor.Entry{Proof: &block})
 }

@@ -132,7 +132,7 @@ func (a *Authority) EpochIsDue(now chain.Time) bool { return now >= a.timing.due
 // overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
 func (a *Authority) overtime(now chain.Time) (until chain.Time) {
 	switch {
-	case !a.mayFork():
+	case !a.MayFork():
 		return now.Add(a.log.EpochLength())
 	case !a.isDue(a.log.Required()):
 		return 0
@@ -151,5 +151,5 @@ func (a *Authority) isLate(now chain.Time, block *chain.Header) bool {
 	return now.Add(a.timing.overrun) >= a.timing.due && a.isDue(block.Cursor)
 }
 
-// mayFork is false while a fork would roll back a block that may be final.
-func (a *Authority) mayFork() bool { return a.announced == nil || !a.announced.Inherited }
+// MayFork is false while a fork would roll back a block that may be final.
+func (a *Authority) MayFork() bool { return a.announced == nil || !a.announced.Inherited }

@@ -34,3 +34,13 @@ func (a *Authority) CheckEligible(key chain.Key) error {
 	}
 	return (&chain.Registration{Key: key}).Check()
 }
+
+// DraftSuspensions logs a new list of the suspended, and the registration that brings it.
+func (a *Authority) DraftSuspensions(now chain.Time, list anchor.Suspensions) *Change {
+	return a.Draft(now, list.Entry(), a.registrationOfNoKey())
+}
+
+func (a *Authority) registrationOfNoKey() anchor.Entry {
+	was, _ := a.Standing(chain.Key{}) // nobody can sign for this key, so a nonce that a damaged table has lost does no harm
+	return anchor.Entry{Registration: &chain.Registration{Nonce: was.NextNonce}}
+}

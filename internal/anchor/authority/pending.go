@@ -18,6 +18,8 @@ type Announcement struct {
 	Time  chain.Time   `json:"time"`
 	// Inherited means that it is from before the roll call, and so its block may be final already.
 	Inherited bool `json:"inherited,omitempty"`
+	// Unnoticed means that it came back as a commit, and so may be from after a deadline that the log has yet to show.
+	Unnoticed bool `json:"unnoticed,omitempty"`
 }
 
 func (n *Announcement) equals(other *Announcement) bool {
@@ -28,12 +30,13 @@ func (n *Announcement) equals(other *Announcement) bool {
 type Pending struct {
 	anchor.Notice
 	Inherited bool
+	// CommitsAfter counts the entries with which the block's commit stands in for the notice. It is 0 if that can't.
+	CommitsAfter uint64
 }
 
-// IsSavedBy reports that a reader with so many entries, and the notice of a height, has this one.
-// With enough entries it is on the block's fork, so a higher notice will do too.
-func (p *Pending) IsSavedBy(entries uint64, noted chain.Height) bool {
-	return entries >= p.After.Len && noted >= p.Block.Height
+// IsSavedBy reports that a reader has this notice. With enough entries it is on the block's fork, so a higher notice will do too.
+func (p *Pending) IsSavedBy(s Saved) bool {
+	return s.Entries >= p.After.Len && s.Noted >= p.Block.Height
 }
 
 // Notices returns the proofs that wait, by rising height. The slice never changes.
@@ -55,10 +58,10 @@ func (a *Authority) Pending() *Pending {
 // signAgreed signs the agreed announcement, unless that is signed already or the log has passed it.
 func (a *Authority) signAgreed() {
 	switch n := a.agreed.Announced; {
-	case n == nil || !a.log.Awaits(n.Block):
+	case n == nil || !a.log.Awaits(n.Block) || (n.Unnoticed && !a.CountsCommits()):
 		a.agreed.Announced, a.announced = nil, nil
 	case a.announced == nil:
-		a.announced = &Pending{a.log.SignNotice(a.key, n.Block, n.Time), n.Inherited}
+		a.announced = &Pending{Notice: a.log.SignNotice(a.key, n.Block, n.Time), Inherited: n.Inherited}
 	}
 }
 
@@ -71,7 +74,7 @@ func (a *Authority) SignPlain(now chain.Time) bool {
 	if block == nil || block.Cursor != a.log.Required() || a.announced != nil || (len(plain) > 0 && plain[len(plain)-1].Block.Height >= block.Height) {
 		return false
 	}
-	a.proofs.plain = append(plain, &Pending{Notice: a.log.SignNotice(a.key, *block, now)})
+	a.proofs.plain = append(plain, &Pending{Notice: a.log.SignNotice(a.key, *block, now), CommitsAfter: a.log.LenForCommit(*block)})
 	return true
 }
 
@@ -88,7 +91,7 @@ func (a *Authority) announcementAfter(now chain.Time, checkpoint chain.Header) *
 
 // DraftInherited takes back a notice from before the roll call, and returns nil unless it is the highest yet.
 func (a *Authority) DraftInherited(now chain.Time, n *anchor.Notice) (*Change, error) {
-	if !a.log.Awaits(n.Block) || (a.announced != nil && a.announced.Block.Height >= n.Block.Height) {
+	if !a.awaitsHigher(n.Block) {
 		return nil, nil
 	}
 	if err := a.log.CheckNotice(a.verifier, n); err != nil {
@@ -97,6 +100,10 @@ func (a *Authority) DraftInherited(now chain.Time, n *anchor.Notice) (*Change, e
 	c := a.Draft(now)
 	c.Announced = &Announcement{Block: n.Block, Time: n.Time, Inherited: true}
 	return c, nil
+}
+
+func (a *Authority) awaitsHigher(block chain.Header) bool {
+	return a.log.Awaits(block) && (a.announced == nil || a.announced.Block.Height < block.Height)
 }
 
 // DraftFinal logs the highest proof whose notice a quorum has, or the highest of all if the anchor is alone.
@@ -137,8 +144,8 @@ func (a *Authority) NoticeFor(lost *anchor.Entry) *anchor.Notice {
 // DraftFinalAgain logs the block of a NoticeFor. It was final once, so it waits for no quorum. Unless the roll call was
 // skipped, that has brought back a notice at least as high, or else no quorum made the block final and this returns nil.
 func (a *Authority) DraftFinalAgain(now chain.Time, lost *anchor.Notice, skipped bool) *Change {
-	if !skipped && (a.mayFork() || a.announced.Block.Height < lost.Block.Height) {
+	if !skipped && (a.MayFork() || a.announced.Block.Height < lost.Block.Height) {
 		return nil
 	}
-	return a.draftProof(now, &Pending{*lost, true})
+	return a.draftProof(now, &Pending{Notice: *lost, Inherited: true})
 }

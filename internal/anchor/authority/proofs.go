@@ -14,12 +14,15 @@ type proofs struct {
 	taken []chain.Header
 	plain []*Pending
 	// saved is the most that each validator has said it holds, on the required fork and under the anchor's present key.
-	saved map[chain.Key]savedNotice
+	saved map[chain.Key]Saved
 }
 
-type savedNotice struct {
-	entries uint64
-	height  chain.Height
+// Saved is a reader's word on what it holds.
+type Saved struct {
+	// Entries counts those that it has, and Synced those of them that are on its disk.
+	Entries, Synced uint64
+	// Noted and Kept are the heights of the notice and the commit on its disk.
+	Noted, Kept chain.Height
 }
 
 // ForgetProofs ends a member's turn as the leader.
@@ -82,22 +85,27 @@ func (a *Authority) nextBlock(now chain.Time, checkpoint chain.Header) *chain.He
 }
 
 // CountSaver takes a reader's word on what it holds. Its words may come in any order.
-func (a *Authority) CountSaver(reader chain.Key, entries uint64, noted chain.Height) {
-	if entries <= max(a.log.Opening(a.log.Fork()).Index, a.log.HandedOverAt()) || !a.log.SetAt(a.log.Required()).Has(reader) {
+func (a *Authority) CountSaver(reader chain.Key, s Saved) {
+	if !a.isOnFork(s) || !a.log.SetAt(a.log.Required()).Has(reader) {
 		return
 	}
 	if a.proofs.saved == nil {
-		a.proofs.saved = map[chain.Key]savedNotice{}
+		a.proofs.saved = map[chain.Key]Saved{}
 	}
 	was := a.proofs.saved[reader]
-	a.proofs.saved[reader] = savedNotice{max(was.entries, entries), max(was.height, noted)}
+	a.proofs.saved[reader] = Saved{max(was.Entries, s.Entries), max(was.Synced, s.Synced), max(was.Noted, s.Noted), max(was.Kept, s.Kept)}
 }
 
-// NoticeSaved returns the stake that has saved a notice, of the set which a roll call would go by.
+// isOnFork reports that a reader's heights are of the required fork, and its notice of the present key.
+func (a *Authority) isOnFork(s Saved) bool {
+	return s.Entries > max(a.log.Opening(a.log.Fork()).Index, a.log.HandedOverAt())
+}
+
+// NoticeSaved returns the stake that has saved a notice or its block's commit, of the set which a roll call would go by.
 func (a *Authority) NoticeSaved(p *Pending) (chain.Stake, *chain.Set) {
-	set := a.log.SetAt(a.log.Required())
+	set, countsCommits := a.log.SetAt(a.log.Required()), a.CountsCommits()
 	return set.StakeOf(func(key chain.Key) bool {
 		saved := a.proofs.saved[key]
-		return p.IsSavedBy(saved.entries, saved.height)
+		return p.IsSavedBy(saved) || (countsCommits && p.IsKeptBy(saved))
 	}), set
 }

@@ -69,7 +69,7 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 			entries = append(entries, anchor.Entry{Started: &r.Key, Record: &r.Record})
 		case r.Need == anchor.NeedEcho && a.admitEcho(now, &r):
 			entries = append(entries, anchor.Echo(r.Key, r.Record))
-		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
+		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.MayFork():
 			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
 		case r.Need == anchor.NeedSupply:
 			a.supplies.note(a.log, r.Key, r.Supply)

@@ -47,7 +47,7 @@ func (s Sets) Quorum(has func(chain.Key) bool) bool {
 }
 
 func (s Sets) overAThird(has func(chain.Key) bool) bool {
-	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
+	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.MeetsEveryQuorum(set.StakeOf(has)) })
 }
 
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
@@ -95,7 +95,8 @@ func (c *RollCall) isLost(proof *anchor.Entry, lineage anchor.Lineage) bool {
 
 // isPast reports that a proof is of this log's history, and of a final block that neither the log nor a notice holds.
 func (c *RollCall) isPast(proof *anchor.Entry, lineage anchor.Lineage) bool {
-	return proof != nil && proof.Index >= c.log.Len() && proof.Proof.Height > c.Noted() && !lineage.Parts(c.log.Lineage(), c.log.Len())
+	return proof != nil && proof.Index >= c.log.Len() && (proof.Proof.Height > c.Noted() || proof.Proof.Fork > c.log.Fork()) &&
+		!lineage.Parts(c.log.Lineage(), c.log.Len())
 }
 
 // Noted returns the height of the pending block, or else of the checkpoint.
@@ -104,6 +105,11 @@ func (c *RollCall) Noted() chain.Height {
 		return pending.Block.Height
 	}
 	return c.log.Checkpoint().Height
+}
+
+// LacksWord reports that a reader whose log is a part of this one must hand back a notice or a commit before its answer counts.
+func (c *RollCall) LacksWord(s Saved) bool {
+	return c.authority.isOnFork(s) && (s.Noted > c.Noted() || c.LacksCommit(s.Kept))
 }
 
 // ShowReset notes a checked reset.
@@ -176,7 +182,7 @@ func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] != 0 }
 func (c *RollCall) Complete(listened time.Duration) bool {
 	return !c.isPast(c.owed, c.owedLineage) && !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
 		agreed := set.StakeOf(c.HasAgreed)
-		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
+		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Voting() || c.Lacks()))
 	})
 }
 

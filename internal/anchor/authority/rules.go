@@ -26,6 +26,9 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 	if (after.Escrow || after.MaxOutflow > 0) && !a.log.Allows(release.Escrow) {
 		return nil, fmt.Errorf("escrow and max_outflow need protocol %d; switch that on first", release.Escrow)
 	}
+	if after.SuspendAfter != before.SuspendAfter && release.Protocol(after.Protocol) < release.Suspensions {
+		return nil, fmt.Errorf("suspend_after needs protocol %d; switch that on first, or in the same proposal", release.Suspensions)
+	}
 	change := a.log.NextRuleChange()
 	change.Set, change.NoticeMS = after.Since(before), noticeMS
 	if err := a.bringForward(&change, set, now); err != nil {
@@ -124,8 +127,7 @@ func (a *Authority) DraftSeats(now chain.Time) *Change {
 	if a.log.SeatsAt(a.log.Registrations()) == a.log.Rules().MaxValidators || a.log.AwaitsRepair("max_validators", now) {
 		return nil
 	}
-	was, _ := a.Standing(chain.Key{}) // nobody can sign for this key, so a nonce that a damaged table has lost does no harm
-	return a.Draft(now, anchor.Entry{Registration: &chain.Registration{Nonce: was.NextNonce}})
+	return a.Draft(now, a.registrationOfNoKey())
 }
 
 func (a *Authority) hasEnacted(id chain.Hash) bool {

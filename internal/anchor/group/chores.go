@@ -53,7 +53,7 @@ func (m *Member) finish(queue *[]chore) (chore, bool) {
 
 // Saved reports that the oldest writes are on disk.
 func (m *Member) Saved(now time.Time, writes int) {
-	m.now = now
+	m.setTime(now)
 	for range writes {
 		m.chores.lastWrite = now.Sub(m.chores.writes[0].began)
 		switch c, current := m.finish(&m.chores.writes); {
@@ -68,7 +68,7 @@ func (m *Member) Saved(now time.Time, writes int) {
 
 // Done reports the result of the oldest task.
 func (m *Member) Done(now time.Time, r Result) {
-	m.now = now
+	m.setTime(now)
 	switch _, current := m.finish(&m.chores.tasks); {
 	case r.supply != nil:
 		m.send(r.supply.to, Message{Piece: &r.supply.piece})

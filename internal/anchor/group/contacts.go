@@ -19,6 +19,8 @@ type contacts struct {
 	life          uint64
 	born, greeted time.Time
 	peers         map[string]*peer
+	// stalled is this process's age at the end of its last stall. No earlier echo measures a link.
+	stalled time.Duration
 }
 
 type peer struct {
@@ -48,7 +50,9 @@ func (c *contacts) hear(now time.Time, from string, h *hello) {
 	}
 	if c.isRecent(now, h) {
 		trip := now.Sub(c.born) - h.Echo.Age - h.Held
-		p.hello, p.roundTrip = h, min(trip, (p.roundTrip+trip)/2)
+		if p.hello = h; h.Echo.Age >= c.stalled {
+			p.roundTrip = min(trip, (p.roundTrip+trip)/2)
+		}
 	} else if h.Stamp.Life != p.stamp.Life && c.isRecent(now, p.hello) {
 		return // a copy of the member's home that runs elsewhere must not take its echoes
 	}

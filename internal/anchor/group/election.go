@@ -137,7 +137,7 @@ func (m *Member) heeds(from string, msg *pb.Message) bool {
 	switch stance := m.node.election.stance; msg.GetType() {
 	case pb.MsgHeartbeat, pb.MsgApp: // these may outlive the process that sent them
 		h := m.helloOf(from)
-		return !m.isFar(from) && (h == nil || h.Ticket == msg.GetFrom())
+		return !m.isFar(from) && (h == nil || h.Ticket == msg.GetFrom()) && !m.awaitsRequest(from, msg)
 	case pb.MsgPreVote:
 		return !m.isFar(from) && m.weighRival(from, msg)
 	case pb.MsgPreVoteResp:
@@ -150,6 +150,15 @@ func (m *Member) heeds(from string, msg *pb.Message) bool {
 	default:
 		return true
 	}
+}
+
+// awaitsRequest reports that a former leader speaks up while the request for this member's vote may be on its way.
+// Its entries would make this log longer than the candidate's, whose new term ends that leader's anyway.
+func (m *Member) awaitsRequest(from string, msg *pb.Message) bool {
+	e := &m.node.election
+	p := m.contacts.peers[e.backed]
+	return e.stance == backing && p != nil && from == m.node.lastLeader && from != e.backed && msg.GetTerm() <= m.ballot().term &&
+		m.now.Sub(e.since) < p.roundTrip+helloEvery
 }
 
 // weighRival backs a member whose pre-vote Raft will grant. Of two that canvass with equal logs, Raft would grant both,

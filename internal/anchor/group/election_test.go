@@ -95,7 +95,7 @@ func TestALeaderThatNoQuorumAnswersSendsItsCallersOn(t *testing.T) {
 	w := steadyWorld(t, 1, 3)
 	h := w.leader()
 	h.mute = true
-	w.await("refusal", silence+2*w.oneWay+TickEvery, func() bool { return h.process.member.Status().Role != Leader })
+	w.await("refusal", unanswered+2*w.oneWay+TickEvery, func() bool { return h.process.member.Status().Role != Leader })
 }
 
 // With two of five gone, the vote needs four messages, so one try mostly fails.
@@ -109,7 +109,7 @@ func TestAnElectionOutlastsLostMessages(t *testing.T) {
 			}
 			w.loss = 0.2
 			leads := func(h *host) bool { return h.process != nil && h.process.member.isLeader() }
-			w.await("leader", patience/2, func() bool { return slices.ContainsFunc(w.hosts, leads) })
+			w.await("leader", strayPatience/2, func() bool { return slices.ContainsFunc(w.hosts, leads) })
 		})
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// silence is how long a leader may go unheard, or unanswered.
-	silence = 500 * time.Millisecond
+	// unanswered is the least time for which a leader bears having no answer. Its callers hear of a successor sooner, from the successor.
+	unanswered = 500 * time.Millisecond
 	// farBehind is well over what the spacing of hellos and a long round trip explain.
 	farBehind = 500 * time.Millisecond
 )
@@ -24,7 +24,7 @@ func (m *Member) leader() string {
 	switch {
 	case m.isLeader():
 		return m.cfg.Name
-	case m.node == nil || m.node.BasicStatus().Lead == raft.None || m.now.Sub(m.node.led) >= silence || m.isFar(m.node.lastLeader):
+	case m.node == nil || m.node.BasicStatus().Lead == raft.None || m.now.Sub(m.node.led) >= m.patienceWith(m.node.lastLeader) || m.isFar(m.node.lastLeader):
 		return ""
 	}
 	return m.node.lastLeader
@@ -40,7 +40,7 @@ func (m *Member) isFar(name string) bool {
 	its := cmp.Or(p.hello, new(hello))
 	answersSooner := func(t ticket) bool {
 		h := m.helloUnder(t)
-		return t == m.ticket || (h != nil && h.Echo.Age > its.Echo.Age+farBehind)
+		return t == m.ticket || (h != nil && h.Echo.Age > its.Echo.Age+max(farBehind, m.patienceWith(name)+helloEvery))
 	}
 	isNearer := func(t ticket) bool {
 		return (t == m.ticket || m.helloUnder(t) != nil) && m.healthOf(t).present() < its.Health.Reach/2
@@ -51,7 +51,9 @@ func (m *Member) isFar(name string) bool {
 // isOnItsWayOut reports that this leader is handing over, or that no quorum answers it. The others are electing
 // the next by then, and Raft would take up to three times as long to notice.
 func (m *Member) isOnItsWayOut() bool {
-	answers := func(t ticket) bool { return t == m.ticket || m.now.Sub(m.node.answered[t]) < silence }
+	answers := func(t ticket) bool {
+		return t == m.ticket || m.now.Sub(m.node.answered[t]) < max(unanswered, m.patienceWith(m.lineup.nameOf(t)))
+	}
 	return m.isLeader() && (m.node.BasicStatus().LeadTransferee != raft.None || !m.lineup.isQuorum(answers))
 }
 

@@ -23,6 +23,8 @@ type health struct {
 	LastWrite time.Duration `json:"last_write"`
 	// Reach is the round trip to the nearest majority.
 	Reach time.Duration `json:"reach"`
+	// Span is that to the farthest member which is in touch.
+	Span time.Duration `json:"span,omitempty"`
 }
 
 func (h health) delay() time.Duration { return h.Disk + h.Reach }
@@ -41,7 +43,7 @@ func (h health) outruns(leader health) bool {
 }
 
 // isHung members count as absent, or one could hold up a new group for ever.
-func (h health) isHung() bool { return h.Waiting >= patience }
+func (h health) isHung() bool { return h.Waiting >= strayPatience }
 
 func (c *chores) lately(now time.Time) time.Duration {
 	if now.Sub(c.slowestAt) > grudge {
@@ -64,7 +66,7 @@ func (m *Member) health() (h health) {
 		}
 	}
 	slices.Sort(trips)
-	h.Reach = trips[min(m.known.voters()/2, len(trips)-1)]
+	h.Reach, h.Span = trips[min(m.known.voters()/2, len(trips)-1)], trips[len(trips)-1]
 	return h
 }
 
@@ -77,5 +79,5 @@ func (m *Member) majorityPace(of func(health) time.Duration) time.Duration {
 		}
 	}
 	slices.Sort(disks)
-	return min(disks[min(m.known.voters()/2, len(disks)-1)], patience)
+	return min(disks[min(m.known.voters()/2, len(disks)-1)], strayPatience)
 }

@@ -6,7 +6,7 @@ package group
 
 // isForsaken reports that this process has long sought a majority of its roster, and never heard one.
 func (m *Member) isForsaken() bool {
-	return !m.soughtSince.IsZero() && m.now.Sub(m.soughtSince) >= patience
+	return !m.soughtSince.IsZero() && m.now.Sub(m.soughtSince) >= strayPatience
 }
 
 // Learn implements Port.

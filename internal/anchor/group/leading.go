@@ -22,6 +22,9 @@ type leading struct {
 	rounds []round
 	// changing is the serial of the last lineup that was proposed.
 	changing uint64
+	// nearer is the member that has been much better placed to lead, ever since nearerSince.
+	nearer      ticket
+	nearerSince time.Time
 }
 
 // A round asks a majority whether this member still leads.
@@ -30,6 +33,8 @@ type round struct {
 	reads []uint64
 	// commit is the group's when the round began. It is 0 until a majority has answered.
 	commit uint64
+	// published is as far as a follower may have committed by then.
+	published uint64
 	// serial is that of the lineup which was asked.
 	serial uint64
 }
@@ -76,7 +81,7 @@ func (m *Member) lead() {
 	if (m.resigned && m.handOver()) || m.yieldIfAsked() || m.yieldIfShut() {
 		return
 	}
-	if !m.yieldIfSick() && n.leading.turn != 0 {
+	if !m.yieldIfSick() && n.leading.turn != 0 && !m.yieldIfRemote() {
 		m.serveReads()
 		m.reseat()
 	}
@@ -92,7 +97,7 @@ func (m *Member) endTurn() {
 func (m *Member) serveReads() {
 	l := &m.node.leading
 	if len(l.reads) > 0 {
-		l.rounds, l.reads = append(l.rounds, m.ask(round{nonce: m.draw(), reads: l.reads})), nil
+		l.rounds, l.reads = append(l.rounds, m.ask(round{nonce: m.draw(), reads: l.reads, published: m.node.ownSynced.Index})), nil
 	}
 	// Raft counts a round only when another voter answers, and the new lineup may have none.
 	for i, r := range l.rounds {
@@ -100,7 +105,7 @@ func (m *Member) serveReads() {
 			l.rounds[i] = m.ask(r)
 		}
 	}
-	for len(l.rounds) > 0 && l.rounds[0].commit != 0 && l.rounds[0].commit <= m.node.handed {
+	for len(l.rounds) > 0 && l.rounds[0].commit != 0 && max(l.rounds[0].commit, l.rounds[0].published) <= m.node.handed {
 		m.do(confirmTask{l.rounds[0].reads})
 		l.rounds = l.rounds[1:]
 	}

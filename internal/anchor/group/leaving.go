@@ -33,7 +33,7 @@ func (m *Member) reasonToLeave() string {
 		return "too many members have given up their tickets"
 	case m.phase == seated && !m.isStuck():
 		return ""
-	case m.now.Sub(m.lastLed()) >= m.patience():
+	case m.now.Sub(m.lastLed()) >= m.patienceNow():
 		return "it has long had no leader"
 	}
 	return ""
@@ -118,10 +118,10 @@ func (m *Member) noteStuck() {
 
 // isStuck reports that a majority has been in touch for long, and that none of it has had a leader.
 func (m *Member) isStuck() bool {
-	return !m.stuckSince.IsZero() && m.now.Sub(m.stuckSince) >= m.patience()
+	return !m.stuckSince.IsZero() && m.now.Sub(m.stuckSince) >= m.patienceNow()
 }
 
-// patience grows with slow disks, since founding a group takes a few writes in a row.
-func (m *Member) patience() time.Duration {
-	return patience + 4*m.majorityPace(func(h health) time.Duration { return h.Disk })
+// patienceNow grows with slow disks, since founding a group takes a few writes in a row.
+func (m *Member) patienceNow() time.Duration {
+	return strayPatience + 4*m.majorityPace(func(h health) time.Duration { return h.Disk })
 }

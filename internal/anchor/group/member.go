@@ -79,11 +79,14 @@ type Member struct {
 	// stuckSince is since when a majority has been in touch with no leader, or zero.
 	stuckSince time.Time
 	resigned   bool
+	// moves counts the times that it has passed the lead to a member that is nearer to the validators.
+	moves int
 	// soughtSince is when it came to know the roster, until it first hears a majority of that.
 	soughtSince time.Time
 
 	stint
 	contacts contacts
+	silences map[string]*silence
 	chores   chores
 	mending  mending
 	out      Output
@@ -125,7 +128,7 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, soughtSince: now}
+	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, soughtSince: now, silences: map[string]*silence{}}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
 	m.adopt(found.log.agreed())
@@ -145,15 +148,18 @@ func (m *Member) enter(p phase) { m.phase, m.since = p, m.now }
 
 // Receive takes a message from another member.
 func (m *Member) Receive(now time.Time, msg Message) {
-	if m.now = now; msg.To != m.cfg.Name || msg.From == m.cfg.Name {
+	if m.setTime(now); msg.To != m.cfg.Name || msg.From == m.cfg.Name {
 		return
 	}
+	m.noteGap(msg)
 	switch {
 	case msg.Hello != nil:
 		m.Learn(msg.Hello.Known)
 		m.contacts.hear(now, msg.From, msg.Hello)
 	case msg.Raft != nil && m.node != nil && msg.Raft.Group == m.group:
 		m.receiveRaft(msg.From, msg.Raft.Data)
+	case msg.Synced != nil && m.node != nil && msg.Synced.Group == m.group:
+		m.node.leaderSynced.raise(*msg.Synced)
 	case msg.Request != nil:
 		m.do(supplyTask{to: msg.From, request: *msg.Request})
 	case msg.Piece != nil && msg.Piece.Nonce == gapNonce:
@@ -166,7 +172,7 @@ func (m *Member) Receive(now time.Time, msg Message) {
 
 // Tick tells the time.
 func (m *Member) Tick(now time.Time) {
-	m.now = now
+	m.setTime(now)
 	if m.isLeader() {
 		m.node.Tick()
 		m.retryBases()
@@ -182,7 +188,7 @@ func (m *Member) Copied(version uint64) { m.copied = max(m.copied, version) }
 
 // Output acts on all that has happened since the last call, and returns what must now be done.
 func (m *Member) Output(now time.Time) Output {
-	m.now = now
+	m.setTime(now)
 	m.dropHearsay()
 	m.noteStuck()
 	if m.known.isMajority(m.isInTouch) {

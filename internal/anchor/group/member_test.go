@@ -83,9 +83,9 @@ func TestAPowerCutWithOneOldDiskLosesNothing(t *testing.T) {
 			for _, h := range append(others[:size/2:size/2], leader) {
 				w.heal(h)
 			}
-			w.run(patience - time.Second)
+			w.run(strayPatience - time.Second)
 			w.heal(others[size/2])
-			w.await("new group", 2*patience, func() bool { return w.leader() != nil })
+			w.await("new group", 2*strayPatience, func() bool { return w.leader() != nil })
 			w.heal(others[size-2])
 			w.demandProgress()
 			if w.trustFrom != 0 || w.seen["founding"] != 1 {
@@ -104,12 +104,12 @@ func TestABareMajorityGoesOnAfterAPowerCut(t *testing.T) {
 		w.cutPower(h)
 	}
 	w.heal(others[0])
-	w.run(3 * patience)
+	w.run(3 * strayPatience)
 	if waiting := others[0].process.member.Status().Waiting; !strings.Contains(waiting, "1 of 3") || w.leader() != nil {
 		t.Fatalf("one of three waits for %q", waiting)
 	}
 	w.heal(others[1])
-	w.await("new group", patience+3*time.Second, func() bool { return w.leader() != nil })
+	w.await("new group", strayPatience+3*time.Second, func() bool { return w.leader() != nil })
 	w.heal(leader)
 	w.demandProgress()
 }
@@ -133,7 +133,7 @@ func TestTheGroupGrowsAndShrinksWithNoHalt(t *testing.T) {
 	}
 	w.demandProgress()
 	w.demandNoPauseOver(mostPause)
-	w.run(2 * patience)
+	w.run(2 * strayPatience)
 	for _, h := range w.others(w.leader(), 5) {
 		if role := h.process.member.Status().Role; role != Removed {
 			t.Errorf("%s is %s", h.name, role)
@@ -221,7 +221,7 @@ func TestAHungDiskDoesNotHoldUpANewGroup(t *testing.T) {
 				w.heal(h)
 			}
 			w.hosts[i].hung = true
-			w.await("new group", 4*patience, func() bool { return w.leader() != nil })
+			w.await("new group", 4*strayPatience, func() bool { return w.leader() != nil })
 			w.heal(w.hosts[i])
 			w.demandProgress()
 		})
@@ -259,9 +259,9 @@ func TestAMemberThatIsLeavingCanLeadItsOwnRemoval(t *testing.T) {
 	must.Pass(t, stays.process.member.Remove(goes.name))
 	w.run(time.Second)
 	stays.process.member.handOver()
-	w.await("new leader", patience, func() bool { return w.leader() == goes })
+	w.await("new leader", strayPatience, func() bool { return w.leader() == goes })
 	w.copiesNothing = false
-	w.await("removal", 2*patience, func() bool { return goes.process.member.Status().Role == Removed })
+	w.await("removal", 2*strayPatience, func() bool { return goes.process.member.Status().Role == Removed })
 	w.demandProgress()
 }
 
@@ -290,7 +290,7 @@ func TestRollingRebootsPacedByReadinessNeedNoNewGroup(t *testing.T) {
 		}
 		w.cutPower(rebooted)
 		w.heal(rebooted)
-		w.await("readiness", patience, func() bool { return rebooted.process.member.Status().Waiting == "" })
+		w.await("readiness", strayPatience, func() bool { return rebooted.process.member.Status().Waiting == "" })
 	}
 	w.demandProgress()
 	w.demandNoPauseOver(mostPause)
@@ -399,7 +399,7 @@ func TestTheMemberThatAGroupGrewFromIsRemoved(t *testing.T) {
 	w.add(1)
 	first, second := w.hosts[0], w.hosts[1]
 	first.process.member.handOver()
-	w.run(patience)
+	w.run(strayPatience)
 	w.copiesNothing = true
 	must.Pass(t, second.process.member.Remove(first.name))
 	w.run(time.Second)
@@ -413,7 +413,7 @@ func TestAReadOutlastsTheLastOtherVoter(t *testing.T) {
 	w := steadyWorld(t, 1, 2)
 	stays := w.leader()
 	w.remove(w.others(stays, 1)[0])
-	if w.run(patience); len(stays.process.toy.reads) > 1 {
+	if w.run(strayPatience); len(stays.process.toy.reads) > 1 {
 		t.Errorf("%d reads wait", len(stays.process.toy.reads))
 	}
 }
@@ -424,7 +424,7 @@ func TestASeatThatHasMovedIsNotSaidToVoteByItsOldProcess(t *testing.T) {
 	leader, moved := w.leader().process.member, w.others(w.leader(), 1)[0]
 	const url = "http://elsewhere:1"
 	must.Pass(t, leader.Add(moved.name, url))
-	w.await("new URL", patience, func() bool { return leader.known.Seat(moved.name).URL == url })
+	w.await("new URL", strayPatience, func() bool { return leader.known.Seat(moved.name).URL == url })
 	for range 2 * helloLife / TickEvery {
 		if w.run(TickEvery); slices.ContainsFunc(leader.Status().Members, func(m MemberStatus) bool { return m.URL == url && m.Role.Votes() }) {
 			w.failf("a member is said to vote where none runs")

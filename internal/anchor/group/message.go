@@ -20,6 +20,7 @@ type Message struct {
 	// It holds one of these.
 	Hello   *hello       `json:"hello,omitempty"`
 	Raft    *raftMessage `json:"raft,omitempty"`
+	Synced  *synced      `json:"synced,omitempty"`
 	Request *part        `json:"request,omitempty"`
 	Piece   *part        `json:"piece,omitempty"`
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	heartbeatTicks = 2
+	heartbeatTicks = 1
 	// quorumTicks is how often a leader checks that a majority still answers.
 	quorumTicks     = 16
 	maxMessageBytes = 256 << 10
@@ -42,6 +42,9 @@ type node struct {
 	election   election
 	// answered is when each ticket last answered this member as its candidate or leader.
 	answered map[ticket]time.Time
+
+	// ownSynced and leaderSynced are the most that this member, and the newest leader, have said their disks hold.
+	ownSynced, leaderSynced synced
 
 	leading leading
 	// basesRetried is when the members that still need a base were last sent another.
@@ -100,6 +103,7 @@ func (m *Member) runRaft() {
 	m.watchLeader()
 	m.retryFetch()
 	for {
+		m.commitAhead()
 		m.lead()
 		if !m.node.HasReady() {
 			return
@@ -124,6 +128,7 @@ func (m *Member) runRaft() {
 
 func (m *Member) deliver(msgs ...*pb.Message) {
 	for _, msg := range msgs {
+		m.noteSynced(msg)
 		to := m.lineup.nameOf(msg.GetTo())
 		if to == "" {
 			to = m.node.names[msg.GetTo()]

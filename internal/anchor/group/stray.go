@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// patience is how long a majority waits for the rest, whose disks may be the only ones that are not old.
-const patience = 5 * time.Second
+// strayPatience is how long a majority waits for the rest, whose disks may be the only ones that are not old.
+const strayPatience = 5 * time.Second
 
 // A survey is what the Machine holds.
 type survey struct {

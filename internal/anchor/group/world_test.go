@@ -68,6 +68,8 @@ type host struct {
 	// Each lasts until the world heals it.
 	frozen, deaf, mute, hung bool
 	diskDelay, linkDelay     time.Duration
+	stalledUntil             time.Time
+	quorumTrip               time.Duration
 }
 
 type disks struct {
@@ -178,6 +180,7 @@ func (w *world) start(h *host) {
 	p := &process{toy: &toy{world: w, host: h, lines: h.lines}}
 	p.toy.Len, p.toy.Hash = len(h.lines), p.toy.hashAt(len(h.lines))
 	cfg := Config{Name: h.name, Roster: h.roster, Dir: h.dir, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 2)), Log: w.logOf(h), Keep: 20}
+	cfg.Condition = func() Condition { return Condition{QuorumTrip: h.quorumTrip} }
 	var err error
 	if p.member, p.store, err = Open(cfg, p.toy, w.now); err != nil {
 		w.failf("%s: %v", h.name, err)
@@ -202,6 +205,8 @@ func (w *world) on(h *host, wait time.Duration, do func()) {
 		case p == nil || h.process != p:
 		case h.frozen:
 			w.on(h, time.Second, do)
+		case w.now.Before(h.stalledUntil):
+			w.on(h, h.stalledUntil.Sub(w.now), do)
 		default:
 			do()
 			w.serve(h)

@@ -16,6 +16,8 @@ const (
 	// electionPatience is how long a call outlasts members that know no leader.
 	electionPatience = 4 * time.Second
 	askAgainAfter    = 200 * time.Millisecond
+	// askAnywayAfter takes its place while lines will tell of the next leader. Calls that were repeated meanwhile would slow its election.
+	askAnywayAfter = time.Second
 )
 
 // An attempt sends one call to one member. An error that is a ruling ends the call as an answer does.
@@ -73,7 +75,7 @@ func (g *members) sweep(ctx context.Context, try attempt) (any, error) {
 		}
 		switch {
 		case r.overtaken:
-			s.askAll(ctx)
+			s.askAll(ctx, r.member)
 		case !r.ended:
 			s.failures[r.member] = nil
 		case settles(r.err):
@@ -119,9 +121,13 @@ func (s *sweep) widen(ctx context.Context, m *member) {
 	}
 }
 
-// askAll follows a member's silence. Any of the others may be the next leader, even one that has failed this call.
-func (s *sweep) askAll(ctx context.Context) {
-	for _, m := range s.all {
+// askAll follows a member's silence. Any of the others may be the next leader, even one that has failed this call, unless a line has named that.
+func (s *sweep) askAll(ctx context.Context, silent *member) {
+	hopeful := s.all
+	if leader := s.leader.Load(); leader != nil && leader != silent {
+		hopeful = []*member{leader}
+	}
+	for _, m := range hopeful {
 		if err, asked := s.failures[m]; !asked || (err != nil && !s.awaitsLeader(err)) {
 			s.failures[m] = nil
 			go s.ask(ctx, m)
@@ -143,9 +149,14 @@ func (s *sweep) awaitsLeader(err error) bool {
 // ask runs beside the sweep, and asks one member for as long as that awaits a leader.
 func (s *sweep) ask(ctx context.Context, m *member) {
 	for {
+		elected := m.elected.next()
 		answer, err := s.watch(ctx, m)
 		s.tell(ctx, report{member: m, ended: true, answer: answer, err: err})
-		if !s.awaitsLeader(err) || wait.For(ctx, wait.Jitter(max(askAgainAfter, time.Since(s.began)/8))) != nil {
+		rest := max(askAgainAfter, time.Since(s.began)/8)
+		if s.electing.Load() {
+			rest = askAnywayAfter
+		}
+		if !s.awaitsLeader(err) || wait.ForOr(ctx, wait.Jitter(rest), elected) != nil {
 			return
 		}
 		s.tell(ctx, report{member: m})

@@ -25,6 +25,8 @@ type Holding struct {
 	Saved uint64
 	// Noted is the height of the notice on its disk, or 0 if that adds nothing to those entries.
 	Noted chain.Height
+	// Kept is the height of the commit on its disk that stands in for a notice, or else of its checkpoint. It is 0 while its log takes no commits.
+	Kept chain.Height
 	// Able says that it would vote, were it in the set.
 	Able bool
 	// Roll names the roll call that it answers, so that it can't be replayed at a later one.
@@ -59,6 +61,9 @@ func (h Holding) Claim(chainID chain.Hash) chain.Claim {
 // Statement returns what the reader signs.
 func (h Holding) Statement(chainID chain.Hash) statement.Statement {
 	said := statement.Of("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved, uint64(h.Noted), h.able())
+	if h.Kept > 0 {
+		said = statement.Of("kestrel/kept/v1", []chain.Hash{said.Digest()}, uint64(h.Kept))
+	}
 	if h.Build != (release.Build{}) {
 		return statement.Of("kestrel/build/v1", []chain.Hash{said.Digest(), sha256.Sum256([]byte(h.Build.Release))}, uint64(h.Build.Protocol))
 	}
@@ -76,19 +81,23 @@ func (h Holding) able() uint64 {
 func (h Holding) Path() string { return "/v1/log" + h.query() }
 
 func (h Holding) query() string {
-	return fmt.Sprintf("?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
-		h.Len, h.Hash, h.Saved, h.Noted, h.able(), h.Reader, h.Roll, url.QueryEscape(h.Build.Release), h.Build.Protocol, h.Signature)
+	return fmt.Sprintf("?from=%d&after=%s&saved=%d&noted=%d&kept=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
+		h.Len, h.Hash, h.Saved, h.Noted, h.Kept, h.able(), h.Reader, h.Roll, url.QueryEscape(h.Build.Release), h.Build.Protocol, h.Signature)
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
 func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
-	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized))
+	path := fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized)
+	if c.members.sendsEntries.Load() {
+		path += "&lined=1"
+	}
+	return c.page(ctx, path)
 }
 
 // AcknowledgementsPath takes a holding from a node whose poll is still open.
 const AcknowledgementsPath = "/v1/acknowledgements"
 
-// Acknowledge tells the anchor of a notice that the node has saved, and reads nothing.
+// Acknowledge tells the anchor of a notice or a commit that the node has saved, and reads nothing.
 func (c *Client) Acknowledge(ctx context.Context, h Holding) error {
 	return c.do(ctx, call{method: http.MethodPost, path: AcknowledgementsPath + h.query()}, new(struct{}))
 }
@@ -118,6 +127,7 @@ type HandBack struct {
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
 	Notice  *anchor.Notice  `json:"notice,omitempty"`
+	Commit  *anchor.Commit  `json:"commit,omitempty"`
 	Reset   *anchor.Reset   `json:"reset,omitempty"`
 	// Footing and Lineage are the reader's.
 	Footing anchor.Footing `json:"footing"`
@@ -156,7 +166,7 @@ type HandedBack struct {
 	WantsSummary bool   `json:"wants_summary,omitempty"`
 	// LostBefore is as in Page.
 	LostBefore uint64 `json:"lost_before,omitempty"`
-	// Roll is as in Page, for a reader that will get a waiver once the roll call has ended.
+	// Roll is as in Page, for a reader that has handed back a commit, or will get a waiver once the roll call has ended.
 	Roll *chain.Hash `json:"roll,omitempty"`
 	// Waiver says that the page came too late, and lets the reader drop the end of its log.
 	Waiver *anchor.Waiver `json:"waiver,omitempty"`

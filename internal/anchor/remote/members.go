@@ -36,8 +36,21 @@ type member struct {
 	url   string
 	heard atomic.Pointer[time.Time]
 	shown atomic.Pointer[showing]
-	// overtaken is closed and replaced when it loses a race of probes.
-	overtaken atomic.Pointer[chan struct{}]
+	// overtaken is given when it loses a race of probes, or another member is elected.
+	overtaken signal
+	// elected is given when its line says that it has come to lead.
+	elected signal
+}
+
+// A signal is given by closing its channel, which is then replaced.
+type signal struct{ atomic.Pointer[chan struct{}] }
+
+func (s *signal) next() <-chan struct{} { return *s.Load() }
+
+func (s *signal) give() {
+	if given := s.Swap(new(make(chan struct{}))); given != nil {
+		close(*given)
+	}
 }
 
 func (m *member) hear() { m.heard.Store(new(time.Now())) }
@@ -51,6 +64,10 @@ type members struct {
 	shareURLs atomic.Bool
 	probing   singleflight.Group
 	seeking   rate.Sometimes
+
+	// The client's lines say which member leads, or that those in reach know none, and whether one sends it new entries.
+	leader                 atomic.Pointer[member]
+	electing, sendsEntries atomic.Bool
 }
 
 func newMembers(list string) *members {
@@ -58,7 +75,8 @@ func newMembers(list string) *members {
 	for _, url := range api.SplitURLs(list) {
 		m := &member{url: strings.TrimRight(url, "/")}
 		m.hear()
-		m.overtaken.Store(new(make(chan struct{})))
+		m.overtaken.give()
+		m.elected.give()
 		g.all = append(g.all, m)
 	}
 	g.current.Store(g.all[0])
@@ -69,10 +87,21 @@ func (g *members) after(m *member) *member { return g.all[(slices.Index(g.all, m
 
 func (g *members) passOver(m *member) { g.current.CompareAndSwap(m, g.after(m)) }
 
+// follow takes open calls, and later ones, to a member that has just been elected.
+func (g *members) follow(leader *member) {
+	g.current.Store(leader)
+	leader.elected.give()
+	for _, m := range g.all {
+		if m != leader {
+			m.overtaken.give()
+		}
+	}
+}
+
 // awaitSilence reports that another member answers while m does not, unless ctx ends first. Calls that wait together
 // share their probes, and all learn of one that m has lost.
 func (g *members) awaitSilence(ctx context.Context, m *member) bool {
-	overtaken := *m.overtaken.Load()
+	overtaken := m.overtaken.next()
 	var probed <-chan singleflight.Result
 	for due := time.After(quietFor); ; {
 		select {
@@ -95,7 +124,7 @@ func (g *members) probeIfQuiet(m *member) time.Duration {
 	}
 	if first := g.firstToAnswer(m); first != nil && first != m {
 		g.current.CompareAndSwap(m, first)
-		close(*m.overtaken.Swap(new(make(chan struct{}))))
+		m.overtaken.give()
 	}
 	return quietFor
 }

@@ -131,6 +131,7 @@ type Candidate struct {
 	Able bool `json:"able"`
 	// VoteLapses is how many more milliseconds a key stays up, if only its last vote says that it is.
 	VoteLapses int64 `json:"vote_lapses_ms,omitempty"`
+	anchor.Listing
 }
 
 // A Record answers GET /v1/registrations/{seq}.

@@ -65,6 +65,7 @@ func (s *server) awaitLoss(ctx context.Context, names []string, longest time.Dur
 func (s *server) condition() group.Condition {
 	c := s.latest.Load().Condition()
 	c.Damage, _ = s.damage.Load().(string)
+	c.QuorumTrip = time.Duration(s.distances.quorum.Load())
 	c.Upkeep = s.machine.Load().Upkeep
 	return c
 }

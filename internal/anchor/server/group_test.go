@@ -38,7 +38,15 @@ func startGroup(t *testing.T) []*member {
 	return startGroupOn(t, anchortest.New(4, 8, time.Hour), disk.NewMemory(), disk.NewMemory(), disk.NewMemory())
 }
 
-func startGroupOn(t *testing.T, c *anchortest.Chain, dirs ...*disk.Memory) (members []*member) {
+func startGroupOn(t *testing.T, c *anchortest.Chain, dirs ...*disk.Memory) []*member {
+	members := launchGroup(t, c, func(*server.Config) {}, dirs...)
+	for _, m := range members {
+		m.awaitReady()
+	}
+	return members
+}
+
+func launchGroup(t *testing.T, c *anchortest.Chain, shape func(*server.Config), dirs ...*disk.Memory) (members []*member) {
 	roster := group.Roster{Version: 1}
 	var listeners []net.Listener
 	for i := range dirs {
@@ -51,12 +59,10 @@ func startGroupOn(t *testing.T, c *anchortest.Chain, dirs ...*disk.Memory) (memb
 			Genesis: c.Genesis, Key: c.Anchor, Token: token, Alone: true, Log: slog.New(slog.DiscardHandler),
 			Group: group.Config{Name: seat.Name, Roster: roster, Keep: 4},
 		}
+		shape(&m.cfg)
 		m.client = m.reader(chain.Key{})
 		m.startOn(listeners[i], dirs[i])
 		members = append(members, m)
-	}
-	for _, m := range members {
-		m.awaitReady()
 	}
 	return members
 }

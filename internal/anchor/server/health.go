@@ -80,6 +80,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[s.condition().Damage != ""])
 	gauge("token_revoked", "1 while the home has a revoked operator's token, so that none is accepted.", one[status.TokenRevoked])
 	gauge("holding_proofs", "1 while a simulated fault loses every proof.", one[status.HoldProofs])
+	gauge("suspended_validators", "The keys on the newest list of the suspended.", float64(len(v.Log().SuspendedAt(v.Log().Registrations()))))
 	gauge("entries", "The length of the log.", float64(status.Entries))
 	gauge("epoch", "The present epoch.", float64(status.Epoch))
 	gauge("fork", "The required fork.", float64(status.Fork))

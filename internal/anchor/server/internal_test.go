@@ -67,6 +67,14 @@ func (s *server) setFaults(faults *remote.Faults) error {
 	return s.run(context.Background(), func(s *service.Service, done func(error)) { s.SetFaults(faults, done) })
 }
 
+func (s *server) prove(ctx context.Context, run []chain.Certificate) (remote.Checkpoint, error) {
+	answer, err := s.judge(ctx, func() {}, run)
+	if err != nil {
+		return remote.Checkpoint{}, err
+	}
+	return answer()
+}
+
 func (s *server) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
 	return sendTo(ctx, s.routes(fromClient), method, path, mediaType, body)
 }

@@ -82,6 +82,7 @@ func describeGroup(status group.Status) *api.AnchorGroup {
 func groupGauges(status group.Status, gauge func(name, help string, value float64)) {
 	g, one := describeGroup(status), map[bool]float64{true: 1}
 	gauge("leader", "1 while this member leads.", one[status.Role == group.Leader])
+	gauge("term", "Rises with each election and each hand-over of the lead, until the group forms anew.", float64(status.Term))
 	gauge("has_leader", "1 while this member leads, or hears one that does.", one[g.Leader != ""])
 	gauge("members", "The group's members.", float64(len(g.Members)))
 	gauge("members_voting", "The members that vote, as far as this one can hear.", float64(g.Voting()))

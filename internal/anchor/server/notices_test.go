@@ -25,6 +25,8 @@ type validator struct {
 	log     *anchor.Log
 	notice  *anchor.Notice
 	footing anchor.Footing
+	// commits are those that it has saved, from block 1 on.
+	commits []chain.Certificate
 }
 
 func validatorsOf(c *anchortest.Chain, count int) (all []*validator) {
@@ -41,11 +43,13 @@ func (r *restart) poll(validators ...*validator) {
 		if v.notice != nil && v.log.CheckNotice(keys.Verifier{}, v.notice) == nil {
 			h.Noted = v.notice.Block.Height
 		}
+		h.Kept = chain.Height(len(v.commits))
 		path := h.SignedBy(r.ID, r.Key(v.number)).Path()
 		reply := r.get(path)
 		if reply.Code == http.StatusConflict {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
 			back.Lineage, back.Reset, back.Footing = v.log.Lineage(), v.log.LastReset(), v.footing
+			back.Commit = v.commitFor(r.latest.Load().Log().Checkpoint().Height)
 			back.Handovers = v.log.Keys().Handovers
 			usual := remote.PageToHandBack(v.log, 0, 0)
 			back.Cuts, back.SinceNewest = usual.Cuts, usual.SinceNewest

@@ -53,14 +53,14 @@ func TestFastBlocksShareTheirEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, all := running(t, 100)
 		block := r.Genesis.Header()
-		for range 50 {
+		for range 500 {
 			block = r.offerAfter(all[0].log, block, 0, 1)
 			r.poll(all[:3]...)
 			time.Sleep(20 * time.Millisecond)
 		}
 		r.keepPolling(3*time.Second, all...)
-		if r.wantCheckpoint(block); len(all[0].log.Anchored()) > 12 {
-			t.Errorf("a second's blocks took %d entries", len(all[0].log.Anchored())-1)
+		if r.wantCheckpoint(block); len(all[0].log.Anchored()) > 106 {
+			t.Errorf("ten seconds' blocks took %d entries", len(all[0].log.Anchored())-1)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func readVoucher(chainID chain.Hash, header string) (v voucher, err error) {
 // stakeOf returns the most that a key has in the sets that can be signing now.
 func stakeOf(a *authority.Authority, key chain.Key) (stake chain.Stake) {
 	log := a.Log()
-	for _, cursor := range []uint64{log.Checkpoint().Cursor, log.Overdue(), log.Registrations()} {
+	for _, cursor := range []uint64{log.Checkpoint().Cursor, log.Required(), log.Registrations()} {
 		set := log.SetAt(cursor)
 		if i, member := set.Index(key); member {
 			stake = max(stake, set.At(i).Stake)

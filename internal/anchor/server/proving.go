@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net/http"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -64,9 +65,20 @@ func decodeProof(contentType string, body []byte, seats int) ([]remote.ProvedBlo
 	return run, nil
 }
 
-// postProof has a desk for validators and one for anyone, so that no stream of
+// An awaited answer is that to a proof which has been judged. It takes a round among the members, for which no other proof need wait.
+type awaited func() (remote.Checkpoint, error)
+
+func (s *server) postProof(r *http.Request) (any, error) {
+	answer, err := s.queueProof(r)
+	if err != nil {
+		return nil, err
+	}
+	return answer()
+}
+
+// queueProof has a desk for validators and one for anyone, so that no stream of
 // bad proofs from outside can hold a good one up past a deadline.
-func (s *server) postProof(r *http.Request) (answer any, err error) {
+func (s *server) queueProof(r *http.Request) (_ awaited, err error) {
 	client := intake.ClientOf(r)
 	header := r.Header.Get(remote.ProverHeader)
 	if header == "" {
@@ -92,7 +104,7 @@ func (s *server) postProof(r *http.Request) (answer any, err error) {
 	return s.checkAt(s.validators, client, r, &v)
 }
 
-func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (any, error) {
+func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (awaited, error) {
 	metered := desk.waiting.Meter(client, r.Body)
 	defer metered.Release()
 	seats := s.latest.Load().Log().MostSeats()
@@ -112,7 +124,8 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	if desk.turns.Enter(r.Context(), intake.Client{Source: client.Source}) != nil { // stake buys room, but no more turns
 		return nil, errStopping
 	}
-	defer desk.turns.Leave()
+	leave := sync.OnceFunc(desk.turns.Leave)
+	defer leave()
 	blocks, err := decodeProof(r.Header.Get("Content-Type"), body, seats)
 	if errors.Is(err, errTooLong) {
 		return nil, err
@@ -124,22 +137,23 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	for _, block := range blocks {
 		run, custodians = append(run, block.Certificate), block.Custodians
 	}
-	return s.prove(r.Context(), run, custodians...)
+	return s.judge(r.Context(), leave, run, custodians...)
 }
 
-// prove checks signatures away from the lock.
-func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
+// judge checks signatures away from the lock. It leaves the desk before it waits for anything.
+func (s *server) judge(ctx context.Context, leave func(), run []chain.Certificate, custodians ...anchor.Custodian) (awaited, error) {
 	var checker *anchor.Checker
 	if err := s.with(ctx, func(s *service.Service) (err error) {
 		checker, err = s.Checker()
 		return err
 	}); err != nil {
-		return remote.Checkpoint{}, err
+		return nil, err
 	}
 	proof, refusal := checker.Check(run, custodians...)
 	if refusal != nil { // a leader that was cut off may lack what the proof rests on
+		leave()
 		_, err := s.fresh(ctx)
-		return remote.Checkpoint{}, cmp.Or(err, service.ProofRefusal(refusal))
+		return nil, cmp.Or(err, service.ProofRefusal(refusal))
 	}
-	return call(ctx, s.shared, func(s *service.Service, done func(remote.Checkpoint, error)) { s.Prove(proof, &run[len(run)-1], done) })
+	return begin(ctx, s.shared, func(s *service.Service, done func(remote.Checkpoint, error)) { s.Prove(proof, &run[len(run)-1], done) })
 }

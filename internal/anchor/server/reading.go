@@ -24,6 +24,8 @@ const (
 	// shelfReaders is how many requests read the old log from disk at once. Anyone may ask for it.
 	shelfReaders    = 4
 	maxReleaseBytes = 128
+	// followersLead is well over how much sooner than the leader a follower can publish.
+	followersLead = 200 * time.Millisecond
 )
 
 // seenBy returns a view whose reads of the disk wait for the turn of a request's source.
@@ -41,6 +43,7 @@ func readHolding(q *query) (h remote.Holding) {
 	h.Len = q.number("from", 0)
 	h.Saved = q.number("saved", 0)
 	h.Noted = chain.Height(q.number("noted", 0))
+	h.Kept = chain.Height(q.number("kept", 0))
 	h.Able = q.number("able", 0) > 0
 	h.Build.Protocol = release.Protocol(q.number("protocol", 0))
 	q.parse("release", func(text string) error {
@@ -62,7 +65,7 @@ func (s *server) isSigned(h *remote.Holding) bool {
 }
 
 func readRead(q *query) *service.Read {
-	return &service.Read{Holding: readHolding(q), Limit: int(min(q.number("limit", remote.MaxPage), remote.MaxPage)), Summarized: q.number("summary", math.MaxUint64)}
+	return &service.Read{Holding: readHolding(q), Lined: q.number("lined", 0) > 0, Limit: int(min(q.number("limit", remote.MaxPage), remote.MaxPage)), Summarized: q.number("summary", math.MaxUint64)}
 }
 
 // getHeldLog lets any member serve a page that it holds whole. A shorter one would pass for the end of the log,
@@ -103,6 +106,9 @@ func (s *server) getLog(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
+	if !read.ByNode {
+		s.level(r.Context())
+	}
 	held, err := s.check(r, read)
 	if err != nil {
 		return nil, err
@@ -127,26 +133,35 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	return page, err
 }
 
-// postAcknowledgement leaves a reader whose log differs to find that out from its poll.
 func (s *server) postAcknowledgement(r *http.Request) (any, error) {
 	q := query{request: r}
-	read := &service.Read{Holding: readHolding(&q)}
+	held := readHolding(&q)
 	if q.err != nil {
 		return nil, q.err
 	}
-	if !s.isSigned(&read.Holding) {
+	if !s.isSigned(&held) {
 		return nil, api.Refuse(api.CodeBadRequest, "an acknowledgement must be signed by its reader for this chain")
 	}
-	checked := s.latest.Load()
-	if _, err := s.seenBy(r, checked).Check(read); err != nil {
-		return nil, err
+	return struct{}{}, s.acknowledge(r, &held)
+}
+
+// acknowledge takes a signed holding. It leaves a reader whose log differs to find that out from its poll.
+func (s *server) acknowledge(r *http.Request, held *remote.Holding) error {
+	checked := s.awaitLength(r.Context(), held.Len)
+	if _, err := s.seenBy(r, checked).Check(&service.Read{Holding: *held}); err != nil {
+		return err
 	}
-	return struct{}{}, s.with(r.Context(), func(s *service.Service) error {
+	return s.with(r.Context(), func(s *service.Service) error {
 		if !s.View().Continues(checked.View) {
 			return service.ErrNotLeading
 		}
-		return s.Acknowledge(&read.Holding)
+		return s.Acknowledge(held)
 	})
+}
+
+// awaitLength gives the leader a moment to apply an entry that a follower has published first.
+func (s *server) awaitLength(ctx context.Context, length uint64) *view {
+	return s.await(ctx, followersLead, func(v *view) bool { return v.Log().Len() >= length || !v.Stage.Signs() })
 }
 
 // check refuses a reader whose log is not a part of this one.

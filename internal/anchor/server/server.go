@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	// maxRequests leaves room for a read, a head, an acknowledgement and a proof from each member of the largest set.
+	// maxRequests leaves room for a read, a head, a line and a proof from each member of the largest set.
 	maxRequests = 4 * chain.MaxSetSize
 	// maxConnections leaves as many again idle.
 	maxConnections = 2 * maxRequests
@@ -73,6 +73,7 @@ type server struct {
 
 	validators, public *proofDesk
 	seats              seats
+	distances          distances
 }
 
 // Config is what an anchor is built from.
@@ -289,6 +290,7 @@ func (s *server) routes(from origin) http.Handler {
 		})
 	}
 	mux.Handle("POST /v1/log", s.answer(from, s.postLog))
+	mux.HandleFunc("POST "+remote.LinePath, s.serveLine)
 	mux.Handle(live.Path, s.group)
 	s.routeHealth(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -376,15 +378,27 @@ func (s *server) onceInTurn(handle handler) handler {
 
 func (s *server) once(isReady func(*view) bool, handle handler) handler {
 	return func(r *http.Request) (any, error) {
-		began := time.Now()
-		for v := s.latest.Load(); !isReady(v) && time.Since(began) < service.CallPatience && r.Context().Err() == nil; v = s.latest.Load() {
-			_ = wait.ForOr(r.Context(), service.CallPatience-time.Since(began), v.stale)
-		}
+		s.await(r.Context(), service.CallPatience, isReady)
 		return handle(r)
 	}
 }
 
-func (s *server) getStatus(*http.Request) (any, error) { return s.status(), nil }
+func (s *server) getStatus(r *http.Request) (any, error) {
+	s.level(r.Context())
+	return s.status(), nil
+}
+
+// levelPatience lets a leader whose disk hangs still be read. It is about to lose the lead by then.
+const levelPatience = time.Second
+
+// level lets the leader apply what its followers may have published, before it says where the log ends.
+func (s *server) level(ctx context.Context) {
+	if reign := s.reign.Load(); reign.leads() && len(s.group.Status().Members) > 1 {
+		ctx, cancel := context.WithTimeout(ctx, levelPatience)
+		defer cancel()
+		_ = s.run(ctx, (*service.Service).Level) // its caller then goes by the latest view
+	}
+}
 
 // status takes no lock.
 func (s *server) status() remote.Status {

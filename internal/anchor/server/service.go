@@ -19,7 +19,9 @@ var errStopping = errors.New("the anchor is stopping")
 // lock, but for the disk's. So whoever waits for the lock can give up, and readers of the log see only views.
 type shared struct {
 	// lock holds the service while it is free. It is closed once the service is.
-	lock   chan *service.Service
+	lock chan *service.Service
+	// queue lets one caller at a time wait for the lock. The group does not queue, or a crowd would make it look like a slow disk.
+	queue  chan struct{}
 	latest atomic.Pointer[view]
 }
 
@@ -30,7 +32,7 @@ type view struct {
 }
 
 func share(s *service.Service) *shared {
-	sh := &shared{lock: make(chan *service.Service, 1)}
+	sh := &shared{lock: make(chan *service.Service, 1), queue: make(chan struct{}, 1)}
 	sh.latest.Store(&view{s.View(), make(chan struct{})})
 	sh.lock <- s
 	return sh
@@ -38,6 +40,17 @@ func share(s *service.Service) *shared {
 
 // with runs a job under the lock, unless ctx ends first.
 func (sh *shared) with(ctx context.Context, job func(*service.Service) error) error {
+	select {
+	case <-ctx.Done():
+		return errStopping
+	case sh.queue <- struct{}{}:
+		defer func() { <-sh.queue }()
+		return sh.next(ctx, job)
+	}
+}
+
+// next is with, ahead of the queue.
+func (sh *shared) next(ctx context.Context, job func(*service.Service) error) error {
 	select {
 	case <-ctx.Done():
 		return errStopping
@@ -69,28 +82,37 @@ func (sh *shared) close() error {
 	return s.Close()
 }
 
-// call starts a call of the service, and waits for its outcome and for the view that shows it.
-func call[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (value T, err error) {
+// begin starts a call of the service, and returns the wait for its outcome and for the view that shows it.
+func begin[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (await func() (T, error), err error) {
 	type outcome struct {
 		value T
 		err   error
 	}
 	outcomes := make(chan outcome, 1)
-	if err := sh.with(ctx, func(s *service.Service) error {
+	err = sh.with(ctx, func(s *service.Service) error {
 		start(s, func(value T, err error) {
 			sh.show(s)
 			outcomes <- outcome{value, err}
 		})
 		return nil
-	}); err != nil {
+	})
+	return func() (value T, err error) {
+		select {
+		case o := <-outcomes:
+			return o.value, o.err
+		case <-ctx.Done():
+			return value, errStopping
+		}
+	}, err
+}
+
+// call is begin, and then the wait.
+func call[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (value T, err error) {
+	await, err := begin(ctx, sh, start)
+	if err != nil {
 		return value, err
 	}
-	select {
-	case o := <-outcomes:
-		return o.value, o.err
-	case <-ctx.Done():
-		return value, errStopping
-	}
+	return await()
 }
 
 // run is call for one that has no result.
@@ -99,6 +121,15 @@ func (sh *shared) run(ctx context.Context, start func(s *service.Service, done f
 		start(s, func(err error) { done(struct{}{}, err) })
 	})
 	return err
+}
+
+// await returns the first view that is ready, or else the latest once the time is up.
+func (sh *shared) await(ctx context.Context, patience time.Duration, isReady func(*view) bool) *view {
+	v := sh.latest.Load()
+	for began := time.Now(); !isReady(v) && time.Since(began) < patience && ctx.Err() == nil; v = sh.latest.Load() {
+		_ = wait.ForOr(ctx, patience-time.Since(began), v.stale)
+	}
+	return v
 }
 
 // fresh returns a view from after the group has confirmed that this member leads.
@@ -129,7 +160,10 @@ func (s *server) keepTime(ctx context.Context) {
 		seen := s.latest.Load()
 		if s.with(ctx, func(service *service.Service) error {
 			rest = service.Tick()
-			recount.Do(func() { s.builds.Store(service.Builds()) })
+			recount.Do(func() {
+				s.builds.Store(service.Builds())
+				s.distances.review(service.Signers())
+			})
 			return nil
 		}) != nil {
 			return
@@ -141,7 +175,7 @@ func (s *server) keepTime(ctx context.Context) {
 // machine is the shared service as the group calls it.
 type machine struct{ *shared }
 
-func (m machine) do(job func(*service.Service) error) error { return m.with(context.Background(), job) }
+func (m machine) do(job func(*service.Service) error) error { return m.next(context.Background(), job) }
 
 func get[T any](m machine, read func(*service.Service) T) (value T) {
 	_ = m.do(func(s *service.Service) error { value = read(s); return nil }) // the group stops before the service does

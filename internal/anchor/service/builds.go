@@ -27,7 +27,7 @@ func (s *Service) Builds() (builds []api.Build) {
 		return nil
 	}
 	places := map[release.Build]int{}
-	for _, v := range s.signers().Members() {
+	for _, v := range s.Signers().Voters() {
 		build := s.turn.readers.buildOf(v.Key)
 		i, listed := places[build]
 		if !listed {
@@ -68,7 +68,7 @@ func (s *Service) checkProtocol(version release.Protocol) error {
 	if behind := s.membersThat(func(m group.MemberStatus) bool { return m.Build.Protocol < version }); behind != "" || release.Newest() < version {
 		return fmt.Errorf("protocol %d needs a later release at %s", version, cmp.Or(behind, "the anchor"))
 	}
-	for _, set := range []*chain.Set{s.signers(), log.SetAt(log.RequiredNext()), log.SetAt(log.Registrations())} {
+	for _, set := range []*chain.Set{s.Signers(), log.SetAt(log.RequiredNext()), log.SetAt(log.Registrations())} {
 		if stake := set.StakeOf(func(key chain.Key) bool { return s.turn.readers.speaks(key, version) }); !set.IsQuorum(stake) {
 			return fmt.Errorf("only a stake of %d in %d, of the present set or a coming one, is up with a release that speaks protocol %d", stake, set.Total(), version)
 		}

@@ -60,7 +60,7 @@ func (s *Service) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error)
 	switch last := slices.MaxFunc(run, func(a, b anchor.Enactment) int { return cmp.Compare(a.Number, b.Number) }); {
 	case date > s.now():
 		return nil, fmt.Errorf("a part of it is overruled, so it begins together with change %d", last.Number)
-	case s.turn.readers.saved(s.signers()) <= last.Index:
+	case s.savedByQuorum() <= last.Index:
 		return nil, errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
 	ids = anchor.IDsOf(run)

@@ -119,14 +119,14 @@ func (s *Service) tellConfirmed() {
 }
 
 func (s *Service) isSaved(head anchor.Head) bool {
-	return s.turn.readers.saved(s.signers()) >= head.Len && s.authority.Log().Agrees(head) == nil
+	return s.savedByQuorum() >= head.Len && s.authority.Log().Agrees(head) == nil
 }
 
 func (s *Service) draftConfirmation() *authority.Change {
 	if escrow := s.authority.Log().Escrow(); escrow.Confirmed == escrow.Supply().Movements {
 		return nil
 	}
-	return s.authority.DraftConfirmation(s.now(), s.turn.readers.saved(s.signers()))
+	return s.authority.DraftConfirmation(s.now(), s.savedByQuorum())
 }
 
 // Escrow returns the escrow's books. It must follow Fresh.

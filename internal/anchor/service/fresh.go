@@ -5,6 +5,8 @@ type reads struct {
 	number uint64
 	// asked wait for the check that is under way. Those that came after it began wait for the next.
 	asked, waiting []func(error)
+	// levelling wait only for the command in flight.
+	levelling []func(error)
 }
 
 // Fresh calls done once this member is known to have led after the call, and has applied all that was committed by then.
@@ -49,4 +51,22 @@ func (s *Service) onceFresh(abandon func(error), tell func()) (*command, step) {
 		}
 	})
 	return nil, nil
+}
+
+// Level calls done once any command that is now in flight has landed. Followers may have published it already, so
+// a reader that has seen it there would find the log shorter here. Unlike Fresh, it asks nobody.
+func (s *Service) Level(done func(error)) {
+	if s.turn == nil || s.turn.inFlight == nil {
+		done(nil)
+		return
+	}
+	s.turn.reads.levelling = append(s.turn.reads.levelling, done)
+}
+
+func (r *reads) endLevelling(err error) {
+	levelling := r.levelling
+	r.levelling = nil
+	for _, done := range levelling {
+		done(err)
+	}
 }

@@ -28,7 +28,7 @@ func (s *Service) Grant(g remote.Grant, done func(copied bool, err error)) {
 
 func (s *Service) grantOf(key chain.Key) remote.LoggedGrant {
 	g, found := s.authority.Grant(key)
-	return remote.LoggedGrant{MaxStake: g.MaxStake, Copied: found && s.turn.readers.saved(s.signers()) > g.Index}
+	return remote.LoggedGrant{MaxStake: g.MaxStake, Copied: found && s.savedByQuorum() > g.Index}
 }
 
 // checkGrants waits for the roll call, since a backup's grant may be an old one.

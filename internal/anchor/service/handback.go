@@ -149,15 +149,27 @@ func (h *handing) takeEntries() (*command, step) {
 }
 
 func (h *handing) takeNotice() (*command, step) {
-	a := h.authority
-	accept := last(func() { h.done(h.answer(), nil) })
-	if h.Notice == nil || h.state.Stage.Signs() || h.from.Len > a.Log().Len() {
-		return nil, accept
+	if h.Notice == nil || h.state.Stage.Signs() || h.from.Len > h.Length() {
+		return nil, h.takeCommit
 	}
-	change, err := a.DraftInherited(h.now(), h.Notice)
+	change, err := h.authority.DraftInherited(h.now(), h.Notice)
 	if err != nil {
 		return h.refuse(err)
 	}
+	return commandFor(change), h.takeCommit
+}
+
+func (h *handing) takeCommit() (*command, step) {
+	answer := h.answer()
+	accept := last(func() { h.done(answer, nil) })
+	if h.Commit == nil || h.state.Stage.Signs() || h.from.Len > h.Length() {
+		return nil, accept
+	}
+	change, err := h.authority.DraftCommit(h.now(), h.Commit, h.authority.Log().Checkpoint())
+	if err != nil {
+		return h.refuse(err)
+	}
+	answer.Roll = new(h.state.Roll) // so it tells of no later commit, which it would have to hand back too
 	return commandFor(change), accept
 }
 
@@ -191,7 +203,7 @@ func (h *handing) diverged(cause error, l latecomer) (*command, step) {
 	if !late {
 		return h.refuse(api.Refuse(api.CodeOtherHistory, "%v", cause))
 	}
-	if h.from.Roll == h.state.Roll && call.IsValidator(reader) {
+	if h.from.Roll == h.state.Roll && call.IsValidator(reader) && !h.owesCommit(l) {
 		call.Agrees(reader)
 	}
 	answer := h.answer()

@@ -66,7 +66,26 @@ func (h *handing) draftOwed(l latecomer) *authority.Change {
 			}
 		}
 	}
-	return nil
+	return h.draftLateCommit(l)
+}
+
+// owesCommit reports that a latecomer's commit could follow this log, and has yet to come back.
+func (h *handing) owesCommit(l latecomer) bool {
+	log, theirs := h.authority.Log(), h.checkpoint()
+	isLevel := theirs.Fork == log.Fork() && theirs.Cursor == log.Required() && l.next.Index > log.Opening(log.Fork()).Index
+	return isLevel && h.from.Kept > theirs.Height && h.turn.call.LacksCommit(h.from.Kept)
+}
+
+func (h *handing) draftLateCommit(l latecomer) *authority.Change {
+	if h.Commit == nil || !h.turn.call.IsValidator(h.from.Reader) || !h.answersLate(l) || !h.owesCommit(l) {
+		return nil
+	}
+	from := h.authority.Log().Checkpoint()
+	if l.lost != nil {
+		from = l.lost.Block
+	}
+	change, _ := h.authority.DraftCommit(h.now(), h.Commit, from) // with a bad one, its answer does not count
+	return change
 }
 
 // keepsFinal reports that a block is the reader's checkpoint, or lies above it on a fork that opened in the entries which both logs share.

@@ -54,8 +54,9 @@ func (s *Service) Candidates() (all []remote.Candidate, err error) {
 		return nil, err
 	}
 	readers, log := &s.turn.readers, s.authority.Log()
+	suspended := log.Suspended()
 	for i, v := range log.Candidates() {
-		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < log.SeatsAt(log.Registrations())}
+		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < log.SeatsAt(log.Registrations()), Listing: suspended.Listing(v.Key)}
 		if readers.isUp(v.Key) {
 			c.Up, c.Able = true, readers.last[v.Key].able
 		} else if left := readers.voteLeft(v.Key); left > 0 {

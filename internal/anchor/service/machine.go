@@ -131,6 +131,7 @@ func (s *Service) Apply(data []byte) error {
 	if err != nil {
 		return err
 	}
+	s.log.Debug("logged", "height", s.authority.Log().Checkpoint().Height)
 	if c.Change.Back != nil || s.publishedRoster().Version != listed {
 		s.learnRoster()
 	}

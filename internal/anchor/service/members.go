@@ -107,7 +107,7 @@ func (s *Service) watchCopying() {
 	if version := s.publishedRoster().Version; c.entries == 0 || c.version != version {
 		*c = copying{version: version, entries: s.authority.Log().Len()}
 	}
-	if !c.told && (s.state.Stage == Alone || s.turn.readers.saved(s.signers()) >= c.entries) {
+	if !c.told && (s.state.Stage == Alone || s.savedByQuorum() >= c.entries) {
 		c.told = true
 		s.port.Copied(c.version)
 	}

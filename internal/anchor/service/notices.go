@@ -17,6 +17,8 @@ const (
 	notePatience = 15 * time.Second
 	// noticesApart bounds how fast the log grows when there is no least time between blocks.
 	noticesApart = 100 * time.Millisecond
+	// noticesAhead may come sooner than that, so that a block which is a little early does not wait.
+	noticesAhead = 3
 )
 
 // ErrHeld refuses a proof while a simulated fault loses them.
@@ -87,6 +89,7 @@ func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error
 		return ProofRefusal(err)
 	}
 	if isNews {
+		s.log.Debug("proof taken", "height", newest.Header.Height)
 		s.turn.readers.noteVotes(s.authority.Log().SetAt(newest.Header.SetCursor), newest.Signers)
 	}
 	return nil
@@ -99,13 +102,13 @@ func (s *Service) signPlain() {
 		return
 	}
 	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.SignPlain(now) {
-		t.noticed = s.clock.Steady()
+		t.nextNotice = s.clock.Steady().Add(noticesApart + min(max(s.untilNextNotice(), -noticesAhead*noticesApart), 0))
 	}
 	s.recountSavers()
 }
 
 func (s *Service) untilNextNotice() time.Duration {
-	return noticesApart - s.clock.since(s.turn.noticed)
+	return s.turn.nextNotice.Sub(s.clock.Steady())
 }
 
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
@@ -119,7 +122,7 @@ func refusalBehind(p *authority.Pending) error {
 }
 
 func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield {
+	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
 		return nil
 	}
 	return s.authority.DraftFinal(s.now(), s.state.Stage == Alone)
@@ -131,7 +134,7 @@ func (s *Service) recountSavers() {
 	if p := s.authority.Pending(); t.noted.of != p {
 		t.noted = noted{of: p, since: s.clock.Steady()}
 		for key, poll := range t.readers.last {
-			s.authority.CountSaver(key, poll.entries, poll.noted)
+			s.authority.CountSaver(key, poll.saved)
 		}
 	}
 }
@@ -146,6 +149,9 @@ func (s *Service) stalled() string {
 		return ""
 	}
 	saved, set := s.authority.NoticeSaved(p)
+	if set.IsQuorum(saved) && s.lacksWitnesses() {
+		return fmt.Sprintf("block %d is not final until more of the validators that voted before the rescue have saved that", p.Block.Height)
+	}
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
 		p.Block.Height, saved, set.Total())
 	if p.Inherited {

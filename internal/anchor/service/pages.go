@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -15,6 +16,12 @@ const (
 	// linger is how long a waiting reader's answer stays open after a registration or a start.
 	// Without it a flood would cost one answer a reader for every disk sync.
 	linger = 50 * time.Millisecond
+	// linedLinger is how long a proof waits for a poll whose reader gets it on a line.
+	linedLinger = time.Second
+	// mostNews bounds the entries in a line's frame.
+	mostNews = 16
+	// commitPatience is how long a notice is left to a quorum's commits, which some validators may lack.
+	commitPatience = 400 * time.Millisecond
 	// AnswerEvery keeps the answers to a roll call fresh, since peers may relay lost entries meanwhile.
 	AnswerEvery = 500 * time.Millisecond
 )
@@ -24,7 +31,9 @@ type Read struct {
 	remote.Holding
 	// ByNode says that the holding is signed.
 	ByNode bool
-	Limit  int
+	// Lined says that a line brings the reader new entries.
+	Lined bool
+	Limit int
 	// Summarized counts the entries that the reader's newest summary stands for.
 	Summarized uint64
 }
@@ -70,7 +79,7 @@ func (v *View) Page(r *Read, held anchor.Prefix) (page remote.Page, hold time.Du
 	} else if err != nil {
 		return page, 0, err
 	}
-	page.Entries, hold = reveal(rest, v.Faults.Lag[r.Reader], v.Now())
+	page.Entries, hold = reveal(rest, v.Faults.Lag[r.Reader], v.Now(), r.Lined)
 	page.LostBefore, page.Roll = v.lostBefore, v.rollFor(r, len(page.Entries))
 	if r.ByNode {
 		var hidden time.Duration
@@ -82,35 +91,59 @@ func (v *View) Page(r *Read, held anchor.Prefix) (page remote.Page, hold time.Du
 
 // reveal returns the entries that a reader with this lag can see by now, and
 // how much longer it should wait before it is answered.
-func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible []anchor.Entry, hold time.Duration) {
+func reveal(entries []anchor.Entry, lag time.Duration, now time.Time, isLined bool) (visible []anchor.Entry, hold time.Duration) {
 	if len(entries) == 0 {
 		return entries, remote.MaxWait
 	}
-	until := func(i int) time.Duration {
-		left := time.UnixMilli(int64(entries[i].Time)).Add(lag).Sub(now)
-		return min(left, lag) // the clock may have been set back
-	}
+	until := func(i int) time.Duration { return untilShown(&entries[i], lag, now) }
 	visible = entries[:sort.Search(len(entries), func(i int) bool { return until(i) > 0 })]
-	// A proof or a deadline ends the lingering.
-	hold = until(0) + linger
-	for i := range entries {
-		if entries[i].Registration == nil && entries[i].Started == nil {
-			return visible, min(hold, until(i))
+	hold = remote.MaxWait
+	for i := 0; i < len(entries) && hold > 0; i++ {
+		switch e := &entries[i]; {
+		case e.Registration != nil || e.Started != nil:
+			hold = min(hold, until(i)+linger)
+		case e.Proof != nil && isLined:
+			hold = min(hold, until(i)+linedLinger)
+		default:
+			hold = min(hold, until(i))
 		}
 	}
 	return visible, hold
 }
 
+// News returns the entries that a reader's line may bring from an index on, and when to look again, unless a new view comes first.
+// Any member of a group that signs may send those that it has applied.
+func (v *View) News(reader chain.Key, from uint64) (_ []anchor.Entry, hidden time.Duration) {
+	if !v.Holds(from) {
+		return nil, remote.MaxWait
+	}
+	entries := v.log.Entries(from, mostNews)
+	if len(entries) == 0 {
+		return nil, remote.MaxWait
+	}
+	lag, now := v.Faults.Lag[reader], v.Now()
+	count := sort.Search(len(entries), func(i int) bool { return untilShown(&entries[i], lag, now) > 0 })
+	return entries[:count], untilShown(&entries[0], lag, now)
+}
+
+func untilShown(e *anchor.Entry, lag time.Duration, now time.Time) time.Duration {
+	return min(time.UnixMilli(int64(e.Time)).Add(lag).Sub(now), lag) // the clock may have been set back
+}
+
 // noticeFor returns the highest notice that a node has yet to save once it has so many entries, or nil, and how much
-// longer its simulated lag hides one.
+// longer one is hidden from it: by its simulated lag, or because its commit should do.
 func (v *View) noticeFor(r *Read, entries uint64) (_ *anchor.Notice, hidden time.Duration) {
-	lag, now := v.Faults.Lag[r.Reader], chain.TimeOf(v.Now())
+	saved, lag, now := SavedBy(&r.Holding), v.Faults.Lag[r.Reader], chain.TimeOf(v.Now())
+	lacked := slices.DeleteFunc(slices.Clone(v.notices), func(p *authority.Pending) bool {
+		return entries < p.After.Len || p.IsSavedBy(saved) || (v.countsCommits && p.IsKeptBy(saved))
+	})
 	hidden = remote.MaxWait
-	for _, p := range slices.Backward(v.notices) {
-		if entries < p.After.Len || p.IsSavedBy(r.Len, r.Noted) {
-			continue
+	for _, p := range slices.Backward(lacked) {
+		left := min(p.Time.Add(lag).Sub(now), lag)
+		if v.countsCommits && p.CommitsAfter > 0 && r.Kept > 0 { // by the oldest, so a leader that is only slow sends few
+			left = max(left, min(lacked[0].Time.Add(commitPatience).Sub(now), commitPatience))
 		}
-		if hidden = min(p.Time.Add(lag).Sub(now), lag); hidden <= 0 {
+		if hidden = min(hidden, left); hidden <= 0 {
 			return &p.Notice, 0
 		}
 	}

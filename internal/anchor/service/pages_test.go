@@ -24,8 +24,17 @@ func TestReveal(t *testing.T) {
 		{entries: 3, lag: 4000 * ms, now: 3999 * ms, visible: 0, wait: 21 * ms},
 		{entries: 3, lag: 4000 * ms, now: 4010 * ms, visible: 2, wait: 10 * ms},
 	} {
-		if visible, wait := reveal(entries[:c.entries], c.lag, time.UnixMilli(0).Add(c.now)); len(visible) != c.visible || wait != c.wait {
+		if visible, wait := reveal(entries[:c.entries], c.lag, time.UnixMilli(0).Add(c.now), false); len(visible) != c.visible || wait != c.wait {
 			t.Errorf("%+v: got %d entries and a wait of %s", c, len(visible), wait)
+		}
+	}
+}
+
+func TestOnlyAProofWaitsForAPollWhoseReaderHasALine(t *testing.T) {
+	entries := []anchor.Entry{{Proof: new(chain.Header)}, {Proof: new(chain.Header)}, {Renewal: true}}
+	for count, want := range map[int]time.Duration{2: linedLinger, 3: 0} {
+		if _, wait := reveal(entries[:count], 0, time.UnixMilli(0), true); wait != want {
+			t.Errorf("%d entries wait for %s", count, wait)
 		}
 	}
 }

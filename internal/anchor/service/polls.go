@@ -2,6 +2,7 @@ package service
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -38,11 +39,12 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 			return 0, nil, err
 		}
 	}
-	s.authority.CountSaver(h.Reader, h.Len, h.Noted)
+	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.noteAttendance(h)
 	return s.turn.readers.note(h), nil, nil
 }
 
-// Acknowledge takes a signed holding that View.Check has passed, from a node that has saved a notice which a peer brought.
+// Acknowledge takes a signed holding that View.Check has passed, from a node that has saved a commit, or a notice that no poll brought.
 // It answers no roll call.
 func (s *Service) Acknowledge(h *remote.Holding) error {
 	if err := s.mustSign(); err != nil {
@@ -52,7 +54,8 @@ func (s *Service) Acknowledge(h *remote.Holding) error {
 	if s.isOutranked(h) {
 		return errCalling
 	}
-	s.authority.CountSaver(h.Reader, h.Len, h.Noted)
+	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.noteAttendance(h)
 	return nil
 }
 
@@ -75,4 +78,9 @@ func (s *Service) HangUp(reader chain.Key, poll Poll) {
 	if s.turn != nil {
 		s.turn.readers.hangUp(reader, poll)
 	}
+}
+
+// SavedBy returns what a holding says of its reader's disk.
+func SavedBy(h *remote.Holding) authority.Saved {
+	return authority.Saved{Entries: h.Len, Synced: min(h.Saved, h.Len), Noted: h.Noted, Kept: h.Kept}
 }

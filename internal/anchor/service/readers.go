@@ -25,12 +25,11 @@ type readers struct {
 }
 
 type poll struct {
-	number         Poll
-	entries, saved uint64
-	noted          chain.Height
-	able           bool
-	build          release.Build
-	at             time.Time
+	number Poll
+	saved  authority.Saved
+	able   bool
+	build  release.Build
+	at     time.Time
 }
 
 func newReaders(clock *steadyClock, a *authority.Authority) readers {
@@ -41,13 +40,13 @@ func newReaders(clock *steadyClock, a *authority.Authority) readers {
 // note takes a signed holding. A node that has lost its disk says less than before.
 func (c *readers) note(h *remote.Holding) Poll {
 	c.polls++
-	c.last[h.Reader] = poll{c.polls, h.Len, min(h.Saved, h.Len), h.Noted, h.Able, h.Build, c.clock.Steady()}
+	c.last[h.Reader] = poll{c.polls, SavedBy(h), h.Able, h.Build, c.clock.Steady()}
 	return c.polls
 }
 
 func (c *readers) hangUp(key chain.Key, number Poll) {
 	if last, found := c.last[key]; found && last.number == number {
-		c.last[key] = poll{saved: last.saved}
+		c.last[key] = poll{saved: authority.Saved{Synced: last.saved.Synced}}
 	}
 }
 
@@ -74,19 +73,29 @@ func (c *readers) sweep(set *chain.Set) {
 // of the anchor's, since every roll call of that set meets an honest holder.
 func (c *readers) saved(set *chain.Set) uint64 {
 	var stake chain.Stake
-	for _, v := range slices.SortedFunc(slices.Values(set.Members()), func(a, b chain.Validator) int { return cmp.Compare(c.last[b.Key].saved, c.last[a.Key].saved) }) {
+	for _, v := range slices.SortedFunc(slices.Values(set.Members()), func(a, b chain.Validator) int {
+		return cmp.Compare(c.last[b.Key].saved.Synced, c.last[a.Key].saved.Synced)
+	}) {
 		if stake += v.Stake; set.IsQuorum(stake) {
-			return c.last[v.Key].saved
+			return c.last[v.Key].saved.Synced
 		}
 	}
 	return 0
+}
+
+// savedByQuorum counts the entries that no restore can lose. Until a rescue has its witnesses, a roll call need meet nobody of its set.
+func (s *Service) savedByQuorum() uint64 {
+	if s.lacksWitnesses() {
+		return 0
+	}
+	return s.turn.readers.saved(s.Signers())
 }
 
 // copied counts the registrations that a quorum has saved, as it has for an anchored block.
 func (s *Service) copied() uint64 {
 	log := s.authority.Log()
 	count, anchored := log.Registrations(), log.Checkpoint().Cursor
-	for _, e := range slices.Backward(log.Entries(s.turn.readers.saved(s.signers()), math.MaxInt)) {
+	for _, e := range slices.Backward(log.Entries(s.savedByQuorum(), math.MaxInt)) {
 		if count == anchored {
 			break
 		}

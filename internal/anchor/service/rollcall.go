@@ -165,11 +165,11 @@ func (s *Service) sayWhyWaiting() {
 	}
 }
 
-// answerRoll counts a holding, unless its reader has a notice to hand back first.
+// answerRoll counts a holding, unless its reader has a notice or a commit to hand back first.
 func (s *Service) answerRoll(h *remote.Holding) error {
-	call, log := s.turn.call, s.authority.Log()
-	if h.Noted > call.Noted() && h.Len > max(log.Opening(log.Fork()).Index, log.HandedOverAt()) {
-		return api.Refuse(api.CodeAheadOfLog, "the anchor lacks its notice of block %d", h.Noted)
+	call := s.turn.call
+	if call.LacksWord(SavedBy(h)) {
+		return api.Refuse(api.CodeAheadOfLog, "the anchor lacks the reader's notice or commit of block %d", max(h.Noted, h.Kept))
 	}
 	if call.IsValidator(h.Reader) {
 		call.Agrees(h.Reader)

@@ -17,7 +17,7 @@ func (s *Service) Rules() (api.Rules, error) {
 	}
 	log := s.authority.Log()
 	rules := remote.DescribeRules(log)
-	rules.Copied = s.turn.readers.saved(s.signers()) > log.LastRuleStep()
+	rules.Copied = s.savedByQuorum() > log.LastRuleStep()
 	if log.Proposal() != nil {
 		if _, err := s.quorumFor(log.Proposal()); err != nil {
 			rules.Proposal.Waiting = err.Error()

@@ -138,7 +138,7 @@ func (s *Service) Tick() time.Duration {
 	if t == nil {
 		return idleTick
 	}
-	t.readers.sweep(s.signers())
+	t.readers.sweep(s.Signers())
 	s.tellConfirmed()
 	s.advance()
 	if !s.state.Stage.Signs() {
@@ -155,8 +155,8 @@ func (s *Service) Tick() time.Duration {
 	return min(t.wake.Sub(s.now()), idleTick)
 }
 
-// signers returns the set that signs the block after the checkpoint.
-func (s *Service) signers() *chain.Set {
+// Signers returns the set that signs the block after the checkpoint.
+func (s *Service) Signers() *chain.Set {
 	log := s.authority.Log()
 	return log.SetAt(log.Required())
 }

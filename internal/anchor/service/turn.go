@@ -26,12 +26,13 @@ type turn struct {
 	// inherited says that the roll call was an earlier leader's.
 	inherited bool
 	// call is the roll call. After its end, it goes on counting the validators that hold another history.
-	call    *call
-	readers readers
-	noted   noted
-	// noticed is when the last plain notice was signed.
-	noticed time.Time
-	copying copying
+	call       *call
+	readers    readers
+	noted      noted
+	suspending suspending
+	// nextNotice is the earliest that another plain notice may be signed.
+	nextNotice time.Time
+	copying    copying
 	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
 	outranked chain.Hash
 	// shownKeys are the latest of the anchor's that a reader has shown in the roll call.
@@ -105,6 +106,7 @@ func (s *Service) endTurn() {
 	for _, r := range t.requests {
 		r.done(ErrNotLeading)
 	}
+	t.reads.endLevelling(ErrNotLeading)
 	for _, done := range append(t.reads.asked, t.reads.waiting...) {
 		done(ErrNotLeading)
 	}
@@ -157,9 +159,11 @@ func (s *Service) propose(c *command, of *task) {
 
 // landed follows the leader's own command.
 func (s *Service) landed(c *command) {
-	t := s.turn
+	t, told := s.turn, c.Change.Announced
+	// Such a commit may have stood for lower notices, which must now come back.
+	droppedCommit := told != nil && told.Unnoticed && !s.authority.HasUnnoticed() && s.authority.Log().Awaits(told.Block)
 	switch {
-	case c.Stage == Calling || c.Change.Drops:
+	case c.Stage == Calling || c.Change.Drops || droppedCommit:
 		t.call = s.newCall()
 	case c.Stage.Signs() && len(c.Change.Entries) > 0:
 		s.beginSigning()
@@ -168,6 +172,7 @@ func (s *Service) landed(c *command) {
 	s.tellConfirmed()
 	task := t.inFlight
 	t.inFlight, t.landedAt = nil, s.clock.Steady()
+	t.reads.endLevelling(nil)
 	s.run(task)
 	s.advance()
 }
@@ -207,7 +212,7 @@ func (s *Service) goOnSigning() *command {
 	if s.token().IsNewTo(a.Log()) {
 		return commandFor(a.DraftStart(now, s.token(), s.state.Roll))
 	}
-	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
+	if set := s.Signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
 		return &command{Change: a.Draft(now), Stage: Signing}
 	}
@@ -219,6 +224,9 @@ func (s *Service) goOnSigning() *command {
 		return commandFor(change)
 	}
 	if change := s.draftRules(); change != nil {
+		return commandFor(change)
+	}
+	if change := s.draftSuspension(); change != nil {
 		return commandFor(change)
 	}
 	s.watchCopying()

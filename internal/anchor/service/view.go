@@ -42,6 +42,7 @@ type standing struct {
 	summary       *anchor.Summary
 	// pending and newest are the first and last of the notices that are out.
 	pending, newest *authority.Pending
+	countsCommits   bool
 	lostBefore      uint64
 	aloneOn         anchor.Prefix
 	wantsLead       bool
@@ -53,18 +54,18 @@ type standing struct {
 func (s *Service) View() *View {
 	a, log := s.authority, s.authority.Log()
 	now := standing{
-		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: s.stalled(), Revoked: s.token().RevokedBy(log),
+		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: cmp.Or(s.stalled(), s.stuck()), Revoked: s.token().RevokedBy(log),
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		lostReset: s.lostReset(), calendar: s.clock.calendar,
+		lostReset: s.lostReset(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
 	notices := a.Notices()
 	if len(notices) > 0 {
 		now.newest = notices[len(notices)-1]
 	}
 	if s.view == nil || s.view.standing != now {
-		s.signers() // nearly every wallet asks for this set, and the copy takes the cache along
+		s.Signers() // nearly every wallet asks for this set, and the copy takes the cache along
 		s.view = &View{standing: now, cfg: &s.cfg, key: a.Key(), log: log.Frozen(), notices: notices, gate: func(read func() error) error { return read() }}
 	}
 	return s.view

@@ -28,15 +28,15 @@ type Client struct {
 	link *link
 }
 
-// A link is one connection to a Server.
+// A link is one connection to a Server, or one stream of a connection that speaks HTTP/2.
 type link struct {
 	server *Server
 	conn   *headerConn
 	cancel context.CancelCauseFunc
 	source Source
 	// proxy says that the other end is trusted, and spare that the connection is past the limit.
-	proxy, spare bool
-	hold         *Hold
+	proxy, spare, stream bool
+	hold                 *Hold
 	// key is that of the present request, or nil.
 	key *apikey.Key
 	// idle is its place among the server's idle links, whose lock guards it.
@@ -82,8 +82,11 @@ func (c Client) Refuse(limit, format string, args ...any) error {
 
 // evict ends whatever the client's connection is doing, be it reading, waiting or writing.
 func (c Client) evict(why error) {
-	if l := c.link; l != nil {
-		l.cancel(why)
+	l := c.link
+	if l == nil {
+		return
+	}
+	if l.cancel(why); !l.stream {
 		_ = l.conn.SetReadDeadline(time.Now()) // it fails only if the connection is closed already
 		time.AfterFunc(farewell, func() { l.conn.Close() })
 	}

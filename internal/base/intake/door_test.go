@@ -30,6 +30,7 @@ type doorway struct {
 	list               apikey.List
 	shop, operator     string
 	client             *http.Client
+	roots              *x509.CertPool
 }
 
 func openDoorway(t *testing.T, need Need, proxies ...string) *doorway {
@@ -38,6 +39,7 @@ func openDoorway(t *testing.T, need Need, proxies ...string) *doorway {
 	d.saveKeys()
 	certificate, key, roots := intaketest.Certify(d.dir)
 	dial.Trust(d.client, roots)
+	d.roots = roots
 	log, plain := slog.New(slog.DiscardHandler), must.Get(Listen("tcp", "127.0.0.1:0"))
 	d.server = &Server{Connections: 8, OperatorPaths: []string{"/metrics", "/{$}", "/ui/{file}"}, Log: log, Door: Door{
 		Proxies: must.Get(ParseProxies(proxies)),

@@ -14,6 +14,8 @@ const (
 	// net/http fills a buffer of readBuffer bytes. What comes with the end of one request is parsed uncounted
 	// as the next one's header, so it is given only readAhead at a time. A large body bypasses that buffer.
 	readBuffer, readAhead = 4096, 1024
+
+	http2Start = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 )
 
 // A headerConn ends a header that has too many lines. net/http would parse and hold them all before any handler could refuse it.
@@ -22,10 +24,15 @@ type headerConn struct {
 	// inCall says that the header has ended, and cut that it was made to.
 	inCall, cut atomic.Bool
 	lines       atomic.Int32
+	// start is the first few bytes, which tell HTTP/2. That has no lines, and net/http bounds its fields.
+	start []byte
 }
 
 // Read counts on being called outside a call only while the header is unfinished, so all lines so far are the header's.
 func (c *headerConn) Read(buf []byte) (int, error) {
+	if string(c.start) == http2Start {
+		return c.Conn.Read(buf)
+	}
 	if len(buf) <= readBuffer {
 		buf = buf[:min(len(buf), readAhead)]
 	}
@@ -38,6 +45,7 @@ func (c *headerConn) Read(buf []byte) (int, error) {
 		return copy(buf, "x:\n\n"), nil // this completes a name, a value or an empty line
 	}
 	n, err := c.Conn.Read(buf)
+	c.start = append(c.start, buf[:min(n, len(http2Start)-len(c.start))]...)
 	c.lines.Add(int32(bytes.Count(buf[:n], []byte{'\n'})))
 	return n, err
 }

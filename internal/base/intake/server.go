@@ -75,6 +75,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		WriteTimeout:      s.WriteTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
+		Protocols:         protocols(),
+		HTTP2:             &http2,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
@@ -103,6 +105,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 func (s *Server) admit(ctx context.Context, conn *headerConn) context.Context {
 	address := parseAddress(conn.RemoteAddr().String())
 	l := &link{server: s, conn: conn, source: sourceOf(address), proxy: s.Proxies.trust(address)}
+	s.links.Store(conn, l)
+	return s.enter(ctx, l)
+}
+
+// enter seats a new link, and returns the context of its calls.
+func (s *Server) enter(ctx context.Context, l *link) context.Context {
 	ctx, l.cancel = context.WithCancelCause(ctx)
 	client := Client{l.source, 1, l}
 	if l.proxy {
@@ -112,7 +120,6 @@ func (s *Server) admit(ctx context.Context, conn *headerConn) context.Context {
 		s.idle.closeStalest()
 	}
 	s.seat(l, client)
-	s.links.Store(conn, l)
 	return context.WithValue(ctx, linkKey{}, l)
 }
 
@@ -149,6 +156,12 @@ func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 		l.hold.touch()
 		if l.spare {
 			w.Header().Set("Connection", "close")
+		}
+		if r.ProtoMajor == 2 {
+			var end func()
+			r, end = s.openStream(w, r, l)
+			defer end()
+			l = r.Context().Value(linkKey{}).(*link)
 		}
 		if l.conn.cut.Load() || countFields(r.Header) > mostHeaders {
 			w.Header().Set("Connection", "close")

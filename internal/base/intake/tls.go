@@ -30,8 +30,7 @@ func ListenTLS(ctx context.Context, address, certificate, key string, log *slog.
 	}
 	return tlsListener{listener, current, time.Now(), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current(), nil },
-		// The limits count connections, and one of HTTP/2 would carry any number of calls.
-		NextProtos: []string{"http/1.1"},
+		NextProtos:     []string{"h2", "http/1.1"},
 	}}, nil
 }
 

@@ -42,6 +42,18 @@ const (
 	Accusations Protocol = 8
 	// Standbys may say in a hello that they have taken over.
 	Standbys Protocol = 8
+	// Tracks take messages for all validators by way of near collectors.
+	Tracks Protocol = 8
+	// Rests let a proposer wait for payments after an empty batch. An earlier build would take it for hung.
+	Rests Protocol = 8
+	// Pulses let validators give up on a silent one sooner than an earlier build sends a heartbeat.
+	Pulses Protocol = 8
+	// KeptCommits let a validator's saved commit stand in for a plain notice.
+	KeptCommits Protocol = 8
+	// Lines lead from each validator to each member of the anchor. With them a follower may publish before its leader.
+	Lines Protocol = 8
+	// Suspensions let the anchor suspend silent validators, and rescue a chain that has no quorum left.
+	Suspensions Protocol = 8
 
 	newest Protocol = 8
 )

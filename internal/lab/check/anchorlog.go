@@ -19,7 +19,7 @@ type proof struct {
 	header *chain.Header
 }
 
-// A reset is a deadline at which a registration newly became overdue, or a renewal.
+// A reset is a deadline at which a registration newly became overdue, a renewal or a rescue.
 type reset struct {
 	fork     chain.Fork
 	deadline time.Time
@@ -47,18 +47,23 @@ func (j *judge) readLog() {
 		// Of the registrations posted, the first due are due when this epoch ends, and the first past were due before.
 		posted, due, past uint64
 		ends              chain.Time
-		checkpoint        *chain.Header
-		anchored          chain.Header
+		// rescued counts those that the last rescue applied.
+		rescued    uint64
+		checkpoint *chain.Header
+		anchored   chain.Header
 	)
 	for _, entry := range j.log.entries {
 		at := time.UnixMilli(int64(entry.Time))
 		switch {
 		case entry.Registration != nil:
 			posted++
-		case entry.Renewal:
+		case entry.Renewal || entry.IsRescue():
+			if entry.IsRescue() {
+				rescued = posted
+			}
 			j.log.resets = append(j.log.resets, reset{chain.Fork(len(j.log.resets) + 1), at, checkpoint})
 		case entry.Epoch != nil:
-			if due > max(past, anchored.Cursor) {
+			if due > max(past, rescued, anchored.Cursor) {
 				j.log.resets = append(j.log.resets, reset{chain.Fork(len(j.log.resets) + 1), at, checkpoint})
 			}
 			past, due, ends = due, posted, entry.Epoch.Ends
@@ -67,7 +72,7 @@ func (j *judge) readLog() {
 			if entry.Time > ends {
 				required = due // an anchor can't put off a deadline by not starting the next epoch
 			}
-			j.checkProof(entry.Proof, anchored.Height, required)
+			j.checkProof(entry.Proof, anchored.Height, max(required, rescued))
 			checkpoint, anchored = entry.Proof, *entry.Proof
 			j.log.proofs = append(j.log.proofs, proof{at, checkpoint})
 		}

@@ -21,7 +21,8 @@ const (
 	trustsTheNotice   flaw = "a notice that was handed back is logged at once"
 )
 
-// A story is a log. Its letters are starts (a, b, ...), proofs of blocks (1, 2), an epoch (-) and a reset (!).
+// A story is a log. Its letters are starts (a, b, ...), proofs of blocks (1, 2), an epoch (-), one at whose end a
+// registration is due (#), and a reset (!).
 type story string
 
 func isStart(entry rune) bool { return entry >= 'a' }
@@ -48,8 +49,10 @@ func (s story) lateFor(log story) (shared int, late bool) {
 }
 
 type holder struct {
-	log      story
-	noted    byte
+	log   story
+	noted byte
+	// kept is the highest commit on its disk.
+	kept     byte
 	answered bool
 }
 
@@ -57,7 +60,12 @@ type moment struct {
 	log                story
 	notice             byte
 	calling, inherited bool
-	holders            [readers]holder
+	// unnoticed says that the inherited block came back as a commit.
+	unnoticed bool
+	holders   [readers]holder
+	// expired says that a deadline has passed, and inTime is the highest block that was noticed or committed before that.
+	expired bool
+	inTime  byte
 	// final is the highest block that was ever logged.
 	final            byte
 	starts, restores byte
@@ -66,20 +74,31 @@ type moment struct {
 type chain struct {
 	flaw             flaw
 	starts, restores byte
+	// commits lets a saved commit stand in for a notice, as commits_test.go describes.
+	commits bool
+	// oneBlock leaves out the second, and deadlines makes the epoch one with a registration due. Each keeps a search small.
+	oneBlock, deadlines bool
+}
+
+func (c chain) blocks() byte {
+	if c.oneBlock {
+		return 1
+	}
+	return 2
 }
 
 type moves func(what string, next moment)
 
 func (m moment) logging(height byte) moment {
 	if m.log, m.final = m.log+story('0'+rune(height)), max(m.final, height); m.notice <= height {
-		m.notice, m.inherited = 0, false
+		m.notice, m.inherited, m.unnoticed = 0, false, false
 	}
 	return m
 }
 
 func (m moment) inheriting(height byte) moment {
 	if m.log.awaits(height) && height > m.notice {
-		m.notice, m.inherited = height, true
+		m.notice, m.inherited, m.unnoticed = height, true, false
 	}
 	return m
 }
@@ -89,24 +108,31 @@ func (c chain) disturb(m moment, move moves) {
 	for kept := 1; kept <= len(m.log) && m.starts < c.starts && !m.calling; kept++ {
 		next := m
 		next.log, next.notice, next.inherited, next.calling, next.starts = m.log[:kept], 0, false, true, m.starts+1
-		if kept < len(m.log) {
+		if next.unnoticed = false; kept < len(m.log) {
 			next.restores++
 		}
 		if next.restores <= c.restores {
 			move(fmt.Sprint("the anchor starts on ", next.log), next)
 		}
 	}
+	if c.commits {
+		c.commit(m, move)
+	}
 	if m.calling || m.inherited || m.log.hasReset() {
 		return
 	}
 	next := m
-	if next.notice = max(m.notice, m.log.checkpoint()) + 1; next.notice <= 2 {
+	if next.notice = max(m.notice, m.log.checkpoint()) + 1; next.notice <= c.blocks() && !m.expired {
+		next.inTime = max(m.inTime, next.notice)
 		move("it signs a notice", next)
 	}
+	next = m
 	next.log, next.notice = m.log+"!", 0
 	move("it resets", next)
-	if next = m; !strings.Contains(string(m.log), "-") {
-		next.log += "-"
+	if next = m; !strings.ContainsAny(string(m.log), "-#") {
+		if next.log += "-"; c.deadlines {
+			next.log = m.log + "#"
+		}
 		move("an epoch ends", next)
 	}
 }
@@ -119,6 +145,8 @@ func (c chain) work(m moment, quorum int, move moves) {
 			answered++
 		}
 		if start := strings.LastIndexFunc(string(m.log), isStart); h.log.extends(m.log[:start+1]) && m.log.extends(h.log) && h.noted >= m.notice {
+			saved++
+		} else if c.standsIn(m, h) {
 			saved++
 		}
 		if m.calling {
@@ -133,6 +161,7 @@ func (c chain) work(m moment, quorum int, move moves) {
 		for i := range m.holders {
 			m.holders[i].answered = false
 		}
+		m.expired = m.expired && m.log.isDue() // otherwise the deadline was lost, and comes again
 		move("the roll call ends", m)
 	case !m.calling && m.notice > 0 && (saved >= quorum || (m.inherited && c.flaw == trustsTheNotice)):
 		move("a block becomes final", m.logging(m.notice))
@@ -148,18 +177,20 @@ func (c chain) answer(m moment, i int, move moves) {
 	switch {
 	case len(h.log) > len(m.log) && h.log.extends(m.log):
 		if m.log = h.log; !m.log.awaits(m.notice) {
-			m.notice, m.inherited = 0, false
+			m.notice, m.inherited, m.unnoticed = 0, false, false
 		}
-		move(fmt.Sprint(i, " hands back ", h.log), m)
+		move(fmt.Sprint(i, " hands back ", h.log), c.withdrawing(m))
 		return
 	case m.log.extends(h.log):
-		m = m.inheriting(h.noted)
+		m = c.inheritingCommit(m.inheriting(h.noted), h)
 	case !late || strings.ContainsFunc(string(h.log[shared:]), isStart) || (c.flaw == needsItsWaiver && !mayWaive(m.log[shared:], h.log[shared:])):
 		return
 	case c.flaw == ignoresItsProof:
 		m = m.inheriting(h.noted)
 	case c.flaw != ignoresItsBlocks:
-		m = m.inheriting(h.noted).inheriting(h.log.checkpoint())
+		if m = m.inheriting(h.noted).inheriting(h.log.checkpoint()); c.flaw != ignoresItsCommit {
+			m = c.inheritingCommit(m, h)
+		}
 	}
 	m.holders[i].answered = true
 	move(fmt.Sprint(i, " answers with ", h.log), m)
@@ -211,6 +242,8 @@ func (c chain) search() (states int, broken string) {
 		m := queue[0]
 		if !m.calling && m.log.hasReset() && m.log.checkpoint() < m.final {
 			broken = "a reset takes a final block back"
+		} else if m.log.logsWhileDue() > m.inTime {
+			broken = "a block that missed the deadline becomes final"
 		} else if m.restores < 2 && !c.comesToRest(m) {
 			broken = "three honest validators of four can't go on"
 		}
@@ -222,8 +255,11 @@ func (c chain) search() (states int, broken string) {
 			return len(seen), broken + steps
 		}
 		move := func(what string, next moment) {
+			if !c.deadlines {
+				next.inTime = 0
+			}
 			slices.SortFunc(next.holders[:], func(a, b holder) int { // they are alike
-				return cmp.Or(cmp.Compare(a.log, b.log), cmp.Compare(a.noted, b.noted))
+				return cmp.Or(cmp.Compare(a.log, b.log), cmp.Compare(a.noted, b.noted), cmp.Compare(a.kept, b.kept))
 			})
 			if _, known := seen[next]; !known {
 				seen[next], queue = origin{m, what}, append(queue, next)

@@ -42,6 +42,8 @@ type entry struct {
 	group  groupID
 	term   uint8
 	serial uint8
+	// author is the leader that proposed it, in a world where followers publish.
+	author uint8
 	roster roster
 	// voting and tickets are the seats that vote from here on, and their tickets. A seat with none counts as down.
 	voting  set

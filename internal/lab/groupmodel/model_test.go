@@ -20,6 +20,11 @@ var (
 	movedBack     = world{machines: 3, seated: 3, budget: budget{2, 1, 0, 0, 0, 1}, withReaders: true, staleMajorities: true, movesBack: true}
 	movedAndAnew  = world{machines: 3, seated: 3, budget: budget{1, 0, 1, 0, 0, 1}, withReaders: true, staleMajorities: true, movesBack: true}
 
+	publishing          = world{machines: 3, seated: 3, budget: budget{2, 2, 0, 0, 0, 0}, followersPublish: true}
+	publishingAndAnew   = world{machines: 3, seated: 3, budget: budget{1, 1, 1, 0, 0, 1}, stoppedClocks: true, wipesOnly: true, followersPublish: true}
+	publishingAndSeats  = world{machines: 4, seated: 3, budget: budget{1, 1, 0, 0, 1, 0}, followersPublish: true}
+	publishingAmongFive = world{machines: 5, seated: 5, budget: budget{2, 1, 0, 0, 0, 0}, followersPublish: true}
+
 	threeFoundings = world{machines: 3, seated: 3, budget: budget{1, 1, 3, 0, 0, 0}, stoppedClocks: true}
 	growingTwice   = world{machines: 3, seated: 1, budget: budget{0, 0, 2, 0, 2, 1}, withReaders: true, wipesOnly: true}
 	deposedTail    = world{machines: 3, seated: 3, budget: budget{2, 1, 1, 0, 0, 1}, withReaders: true, staleMajorities: true, wipesOnly: true}
@@ -55,6 +60,7 @@ func TestTheRuleHoldsInSmallWorlds(t *testing.T) {
 		"foundings cut short": cutShort, "an old disk": oldDisk, "rejoining": rejoining,
 		"shrinking": shrinking, "growing": growing, "a stale majority": staleMajority,
 		"former machines": movedBack, "former machines found anew": movedAndAnew,
+		"followers publish": publishing, "and a group forms anew": publishingAndAnew, "and the seats change": publishingAndSeats,
 	})
 }
 
@@ -66,6 +72,7 @@ func TestEachWeakerRuleBreaksAPromise(t *testing.T) {
 		growsUnheard:     growing,
 		skipsTheRollCall: staleMajority, servesAnyGroup: staleMajority,
 		trustsAWitness: movedBack, trustsOneThatRan: movedBack,
+		publishesUnsynced: publishingAndAnew, publishesAmongAny: publishingAmongFive,
 	})
 }
 

@@ -17,7 +17,9 @@ func (s *search) config(m *member) *node {
 }
 
 func (s *search) propose(m *member, e entry) {
-	e.group, e.term = m.group, m.term
+	if e.group, e.term = m.group, m.term; s.followersPublish {
+		e.author = m.seat
+	}
 	m.log = s.append(m.log, e)
 }
 
@@ -139,4 +141,39 @@ func (s *search) command(st *state, leader int) {
 	next.used.commands++
 	s.propose(&next.members[leader], entry{kind: command, serial: next.used.commands})
 	s.reach(&next, step{"proposes a command", leader, 0})
+}
+
+// publish has a follower commit its newest entry, with no word from a leader that may be long gone. It makes a majority
+// with that leader if any one other voter would, since all have one vote. It leaves a change of voters to the leader.
+func (s *search) publish(st *state, seat int) {
+	m := &st.members[seat]
+	config, last := s.config(m), s.at(m.log)
+	if !s.followersPublish || m.leads || m.log == m.committed || last.group != m.group || last.term != m.term ||
+		m.ticket == 0 || config.voters[seat] != m.ticket || !config.quorumOf.has(int(last.author)) || int(last.author) == seat {
+		return
+	}
+	for r := m.log; r != m.committed; r = s.at(r).parent {
+		if kind := s.at(r).kind; kind == swapped || kind == reseated || kind == founded {
+			return
+		}
+	}
+	holders := set(0).with(seat).with(int(last.author))
+	if !holders.isMajorityOf(config.quorumOf) && s.world.flaw != publishesAmongAny {
+		return
+	}
+	next := *st
+	if next.members[seat].committed = m.log; last.signed != s.at(m.committed).signed && last.signed != last.returned {
+		s.judgeSigned(&next, m.group, last.signed)
+	}
+	s.reach(&next, step{"publishes with", seat, holders})
+}
+
+// loseUnsynced cuts a leader's power while a command that it has sent is not on its disk. No follower is told of such a one by the true rule.
+func (s *search) loseUnsynced(st *state, seat int) {
+	if l := &st.members[seat]; s.world.flaw == publishesUnsynced && l.leads && l.log != l.committed && s.at(l.log).kind == command {
+		next := *st
+		next.members[seat].log = s.at(l.log).parent
+		next.members[seat].stray(0)
+		s.reach(&next, step{"loses power", seat, 0})
+	}
 }

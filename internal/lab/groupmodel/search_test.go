@@ -75,6 +75,8 @@ func (s *search) expand(st *state) {
 	for seat := range s.machines {
 		s.elect(st, seat)
 		s.spoil(st, seat)
+		s.publish(st, seat)
+		s.loseUnsynced(st, seat)
 		if st.used.foundings < s.budget.foundings {
 			for named := range subsets(1<<s.machines-1, seat) {
 				s.found(st, seat, named)

@@ -17,6 +17,8 @@ const (
 	signsTheTailFirst flaw = "a new group signs the carried commands before its roll call"
 	skipsTheRollCall  flaw = "a new group holds no roll call"
 	servesAnyGroup    flaw = "a validator acknowledges to any group"
+	publishesUnsynced flaw = "a follower commits an entry that its leader has sent and not synced"
+	publishesAmongAny flaw = "a follower and its leader commit an entry, however many members there are"
 	growsUnheard      flaw = "the roster changes again before validators have saved the last change"
 )
 
@@ -40,7 +42,9 @@ type world struct {
 	wipesOnly bool
 	// movesBack copies all the homes to other machines, in place of spoiling one. Any of them may later run where they were.
 	movesBack bool
-	flaw      flaw
+	// followersPublish lets a follower commit what both it and its leader hold.
+	followersPublish bool
+	flaw             flaw
 }
 
 // A disk is what a copy of a member's home holds.
@@ -55,6 +59,7 @@ type member struct {
 	disk
 	// old lasts until the member has the log of a group that lacks nothing.
 	old, leads bool
+	seat       uint8
 	// acked is how much of a leader's log each seat has taken.
 	acked [maxSeats]uint8
 }
@@ -98,6 +103,9 @@ func (s *search) first() state {
 	log := s.append(s.append(0, first), entry{kind: opened, group: first.group, term: 1})
 	for i := range s.seated {
 		st.members[i].disk = disk{log: log, committed: log, group: first.group, term: 1, ticket: 1, promised: 1}
+	}
+	for i := 0; s.followersPublish && i < s.machines; i++ {
+		st.members[i].seat = uint8(i)
 	}
 	st.members[0].leads = true
 	st.signed, st.newest = s.at(log).signed, first.roster

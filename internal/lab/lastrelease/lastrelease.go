@@ -13,14 +13,23 @@ const Commit = "3a79a525"
 // Build returns the path of that release's kestrel. It skips the test in a copy of the source that has no history.
 func Build(t *testing.T) string {
 	t.Helper()
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", Commit).Run() != nil {
+	return BuildAt(t, Commit)
+}
+
+// Formats has the commit of each release, from format 1 on.
+var Formats = []string{"a82e196", "d42cbc8", "bc27dc4", "10d83d2", "babb51e", Commit}
+
+// BuildAt is Build for any of those.
+func BuildAt(t *testing.T, commit string) string {
+	t.Helper()
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
 		t.Skip("this copy of the source has no history to build the last release from")
 	}
 	dir := t.TempDir()
 	// With -trimpath, builds in different folders share the cache.
 	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -o kestrel ./cmd/kestrel`
-	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", Commit, dir).CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", Commit, err, output)
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", commit, dir).CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(dir, "kestrel")
 }

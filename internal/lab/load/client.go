@@ -94,8 +94,8 @@ func (c *Client) open(ctx context.Context, url string, post *posting) (*http.Res
 	return nil, fmt.Errorf("%s: %w", WithoutKey(url), refusal)
 }
 
-func (c *Client) call(ctx context.Context, patience time.Duration, url string, post *posting) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (c *Client) call(ctx context.Context, limit time.Duration, url string, post *posting) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	answer, err := c.open(ctx, url, post)
 	if err != nil {
@@ -112,8 +112,8 @@ const (
 	slowCall  = 30 * time.Second
 )
 
-func callJSON[T any](ctx context.Context, c *Client, patience time.Duration, url string, post *posting) (value T, err error) {
-	text, err := c.call(ctx, patience, url, post)
+func callJSON[T any](ctx context.Context, c *Client, limit time.Duration, url string, post *posting) (value T, err error) {
+	text, err := c.call(ctx, limit, url, post)
 	if err != nil {
 		return value, err
 	}

@@ -25,7 +25,7 @@ func refusedRun(habits Habits) *run {
 }
 
 func (r *run) overdueAt(now time.Duration) []uint32 {
-	r.agenda.advance(now, r.slot)
+	r.agenda.advance(now, r.hedging, r.slot)
 	return r.agenda.take(100, r.slot)
 }
 
@@ -48,7 +48,7 @@ func TestRetriesInAnyOrderAreShuffledAndWhole(t *testing.T) {
 		r.handOver(number, r.slot(number), 0, 0)
 		r.slot(number).held = true
 	}
-	got := r.overdueAt(patience)
+	got := r.overdueAt(blockPatience)
 	if slices.IsSorted(got) || len(slices.Compact(slices.Sorted(slices.Values(got)))) != 100 {
 		t.Errorf("sent %v", got)
 	}

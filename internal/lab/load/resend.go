@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// patience is how long a wallet waits for a block before it sends the payment
+	// blockPatience is how long a wallet waits for a block before it sends the payment
 	// to another node. It doubles after every second node that took it.
-	patience     = 2 * time.Second
-	maxDoublings = 3
+	blockPatience = 2 * time.Second
+	maxDoublings  = 3
 	// retryGap is the first pause after a refusal, and the agenda's tick.
 	retryGap = 50 * time.Millisecond
 	// When the whole cluster is slow, a copy on another node only adds to its work. So
@@ -36,7 +36,7 @@ type agenda struct {
 	backlog    backlog
 	// spares says that a held payment is spared while the whole cluster is slow.
 	spares bool
-	// stranded are overdue because their node is gone. Separate wallets would each go elsewhere at once, so no share holds them back.
+	// stranded are overdue because their node is gone or silent. Separate wallets would each go elsewhere at once, so no share holds them back.
 	stranded oldestFirst
 }
 
@@ -52,7 +52,7 @@ func (a *agenda) tick(at time.Duration) uint32 { return max(uint32(max(at, 0)/re
 
 // watch replaces the time at which a payment is overdue.
 func (a *agenda) watch(number uint32, s *slot, at time.Duration) {
-	s.retryTick = a.tick(at)
+	s.retryTick, s.hedges = a.tick(at), false
 	a.overdue[s.retryTick] = append(a.overdue[s.retryTick], number)
 }
 
@@ -78,12 +78,14 @@ func (a *agenda) hasten(node int, now time.Duration, slotOf func(uint32) *slot) 
 }
 
 // advance moves the payments that have become overdue to the backlog, and returns the duplicates that are due.
-func (a *agenda) advance(now time.Duration, slotOf func(uint32) *slot) (duplicates []uint32) {
+func (a *agenda) advance(now time.Duration, h *hedging, slotOf func(uint32) *slot) (duplicates []uint32) {
 	for ; time.Duration(a.next)*retryGap <= now; a.next++ {
 		for _, number := range a.overdue[a.next] {
 			switch s := slotOf(number); {
 			case s.seen || s.gaveUp || s.retryTick != a.next:
-			case s.stranded:
+			case s.hedges && !s.stranded && !h.budgetOf(s).Spend():
+				a.watch(number, s, now+max(blockPatience-h.commit.Limit(), retryGap))
+			case s.stranded, s.hedges:
 				s.retryTick = inBacklog
 				a.stranded.push(number)
 			case a.spares && s.held && s.spared < maxSpared && !passedOver(number, slotOf):
@@ -155,10 +157,10 @@ func (r *run) resendAll(ctx context.Context) {
 			now := r.now()
 			_, phase := r.Plan.Due(r.record.Sent)
 			rate := r.retryRate(r.Plan.Phases[phase], r.Plan.parts())
-			allowed = min(allowed+rate*(now-last).Seconds(), rate*patience.Seconds())
+			allowed = min(allowed+rate*(now-last).Seconds(), rate*blockPatience.Seconds())
 			last = now
 			r.giveUp(now)
-			duplicates = r.agenda.advance(now, r.slot)
+			duplicates = r.agenda.advance(now, r.hedging, r.slot)
 			overdue = r.agenda.take(int(allowed), r.slot)
 			allowed -= float64(len(overdue))
 			stranded = r.agenda.takeStranded(strandedPerNode*len(r.Nodes)-int(unanswered.Load()), r.slot)
@@ -193,7 +195,7 @@ func (r *run) giveUp(now time.Duration) {
 
 // refused plans a payment's next try, as the node advises if the client is careful. It needs the lock.
 func (r *run) refused(p *signed, s *slot, cause *api.Error, now time.Duration) {
-	delay := min(retryGap<<s.refusals, patience)
+	delay := min(retryGap<<s.refusals, blockPatience)
 	s.held, s.refusals = false, min(s.refusals+1, 10)
 	if r.AnyOrder {
 		r.agenda.watch(p.number, s, now+delay/2+rand.N(delay))

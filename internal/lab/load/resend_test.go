@@ -15,11 +15,11 @@ func TestOverduePaymentsGoOnceEachAndOldestFirst(t *testing.T) {
 	}
 	a.watch(1, slotOf(1), time.Minute)
 	a.repeat(4, time.Second)
-	if a.advance(time.Second-retryGap, slotOf) != nil || a.take(9, slotOf) != nil {
+	if a.advance(time.Second-retryGap, nil, slotOf) != nil || a.take(9, slotOf) != nil {
 		t.Fatal("something was sent early")
 	}
 	slots[4].seen = true
-	duplicates := a.advance(time.Second, slotOf)
+	duplicates := a.advance(time.Second, nil, slotOf)
 	slots[0].seen = true
 	if first, rest := a.take(2, slotOf), a.take(9, slotOf); !slices.Equal(first, []uint32{2, 3}) || !slices.Equal(rest, []uint32{5}) {
 		t.Errorf("resent %v, then %v", first, rest)
@@ -30,14 +30,14 @@ func TestOverduePaymentsGoOnceEachAndOldestFirst(t *testing.T) {
 }
 
 func TestAHeldPaymentIsResentOnlyIfPassedOverOrVeryLate(t *testing.T) {
-	for othersCommit, want := range map[bool]time.Duration{true: patience, false: patience + maxSpared*spareFor} {
+	for othersCommit, want := range map[bool]time.Duration{true: blockPatience, false: blockPatience + maxSpared*spareFor} {
 		a := newAgenda(Habits{})
 		slots := slices.Repeat([]slot{{seen: othersCommit}}, 40)
 		slotOf := func(number uint32) *slot { return &slots[number] }
 		slots[20] = slot{held: true}
-		a.watch(20, &slots[20], patience)
+		a.watch(20, &slots[20], blockPatience)
 		var now time.Duration
-		for a.advance(now, slotOf); a.take(1, slotOf) == nil && now < time.Minute; a.advance(now, slotOf) {
+		for a.advance(now, nil, slotOf); a.take(1, slotOf) == nil && now < time.Minute; a.advance(now, nil, slotOf) {
 			now += retryGap
 		}
 		if now != want {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -22,11 +21,17 @@ const (
 type roster struct {
 	urls  []string
 	crowd bool
-	down  []atomic.Bool
+	nodes []nodeState
+}
+
+type nodeState struct {
+	shunned, lost atomic.Bool
+	// answeredAt is when it last answered a post.
+	answeredAt atomic.Int64
 }
 
 func newRoster(urls []string, crowd bool) *roster {
-	return &roster{urls: urls, crowd: crowd, down: make([]atomic.Bool, len(urls))}
+	return &roster{urls: urls, crowd: crowd, nodes: make([]nodeState, len(urls))}
 }
 
 // pick returns a node that is up and not to be avoided; failing that one that is up; failing that any.
@@ -64,21 +69,4 @@ func (r *roster) deal(payments int) []int {
 	return nodes
 }
 
-func (r *roster) shunned(node int) bool { return r.down[node].Load() }
-
-// lose shuns a node until it says that it takes payments. A wallet that learns that
-// its node is gone or cut off does not wait for its payments to be overdue.
-func (r *run) lose(ctx context.Context, node int) {
-	if r.roster.down[node].Swap(true) {
-		return
-	}
-	r.with(func() { r.agenda.hasten(node, r.now(), r.slot) })
-	r.tasks.Go(func() {
-		for pause(ctx, shunFor) {
-			if status, err := r.client.Status(ctx, r.roster.urls[node]); err == nil && status.Ready && !status.CutOff {
-				r.roster.down[node].Store(false)
-				return
-			}
-		}
-	})
-}
+func (r *roster) shunned(node int) bool { return r.nodes[node].shunned.Load() }

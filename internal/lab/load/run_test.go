@@ -119,7 +119,7 @@ func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) 
 		t.Error("the node was trusted while it still said that it was cut off")
 	}
 	r.with(func() {
-		if r.agenda.advance(r.now(), r.slot); len(r.agenda.takeStranded(strandedPerNode, r.slot)) != 1 {
+		if r.agenda.advance(r.now(), r.hedging, r.slot); len(r.agenda.takeStranded(strandedPerNode, r.slot)) != 1 {
 			t.Error("the payment that the node held did not become overdue")
 		}
 	})

@@ -84,7 +84,7 @@ func (r *run) sendAll(ctx, sending context.Context) {
 			r.record.Traffic.WorstDelayMS = max(r.record.Traffic.WorstDelayMS, (r.now() - v.first).Milliseconds())
 			for _, p := range v.payments {
 				if p.number%cycle == duplicateAt {
-					r.agenda.repeat(p.number, r.now()+rand.N(patience))
+					r.agenda.repeat(p.number, r.now()+rand.N(blockPatience))
 				}
 			}
 		})
@@ -129,7 +129,15 @@ func (r *run) assign(payments []signed) *parcels {
 
 // handOver notes who is given a payment, and when it will be overdue. It needs the lock.
 func (r *run) handOver(number uint32, s *slot, node int, now time.Duration) {
-	r.agenda.watch(number, s, now+patience<<min(s.holds/2, maxDoublings))
+	if s.retryTick == 0 {
+		r.hedging.budgetOf(s).Earn()
+	}
+	if limit := r.hedging.commit.Limit(); limit < blockPatience && s.holds < mostHedged && r.agenda.spares {
+		r.agenda.watch(number, s, now+limit)
+		s.hedges = true
+	} else {
+		r.agenda.watch(number, s, now+blockPatience<<min(s.holds/2, maxDoublings))
+	}
 	s.node, s.held, s.stranded, s.pinned, s.spared = uint16(node), false, false, false, 0
 }
 
@@ -202,7 +210,10 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 		post = r.client.postTransactions
 	}
 	if r.requests[node].Add(1) <= maxRequests {
+		ended := r.watchPost(ctx, node)
 		outcomes, err = post(ctx, r.roster.urls[node], payments)
+		_, refused := errors.AsType[*Refusal](err)
+		ended(err == nil || refused)
 	}
 	r.requests[node].Add(-1)
 	r.takeAnswer(ctx, node, payments, outcomes, err, insist)

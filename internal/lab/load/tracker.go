@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ type slot struct {
 	seen   bool
 	// stranded says that its node has stopped answering, or is not ready.
 	stranded bool
+	// hedges says that it goes to another node when it is overdue, if the budget allows.
+	hedges bool
 	// pinned says that node has asked for it, or for an earlier nonce first, so the next try goes there.
 	pinned bool
 	gaveUp bool
@@ -62,8 +65,9 @@ type tracker struct {
 	fork        chain.Fork
 	height      chain.Height
 	finalHeight chain.Height
-	// worstWait is the longest first wait since the last progress report.
-	worstWait time.Duration
+	// These are as in Progress, since its last report.
+	worstWait, finalIn time.Duration
+	hedging            *hedging
 	// Every payment below oldest has been seen.
 	oldest int
 	// unpaid finds a payment that is not yet seen by its sender and nonce. It reaches up to indexed, and grows only when a node names a nonce.
@@ -78,7 +82,7 @@ type tracker struct {
 }
 
 func newTracker(record *Record, at api.Status) *tracker {
-	return &tracker{record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
+	return &tracker{hedging: newHedging(), record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
 		numbers: map[uint64]uint32{}, respentByTransaction: map[uint32]bool{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
 		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}, unpaid: map[order]uint32{}, retired: map[int]bool{}}
 }
@@ -152,6 +156,7 @@ func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 		return false
 	}
 	batch, oldest := Batch{ID: id, Paid: make(Numbers, 0, listing.Len())}, uint32(Respent)
+	news, sample := 0, uint32(0)
 	for i := range listing.Len() {
 		line := listing.Line(i)
 		number, own := t.recognize(line)
@@ -166,11 +171,16 @@ func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 		if s := t.slot(number); !s.seen {
 			t.see(s)
 			oldest = min(oldest, number&^Respent)
+			if news++; rand.IntN(news) == 0 {
+				sample = number &^ Respent
+			}
 		}
 	}
 	if oldest != Respent {
 		due, _ := t.record.Plan.Due(int(oldest))
 		t.worstWait = max(t.worstWait, t.now()-due)
+		due, _ = t.record.Plan.Due(int(sample))
+		t.hedging.commit.Observe(t.now() - due)
 	}
 	t.batches[id] = len(t.record.Batches)
 	t.record.Batches = append(t.record.Batches, batch)
@@ -273,6 +283,21 @@ func (t *tracker) addFinal(final api.Final) {
 		t.finals[final.Hash] = true
 		t.finalHeight = max(t.finalHeight, final.Height)
 		t.record.Finals = append(t.record.Finals, Final{final, t.now()})
+		t.timeFinal(final.Hash)
+	}
+}
+
+// timeFinal needs the lock.
+func (t *tracker) timeFinal(block chain.Hash) {
+	index, known := t.blocks[block]
+	if !known {
+		return
+	}
+	oldest := uint32(Respent)
+	t.eachNumber(index, func(number uint32) { oldest = min(oldest, number) })
+	if oldest != Respent {
+		due, _ := t.record.Plan.Due(int(oldest))
+		t.finalIn = t.now() - due
 	}
 }
 

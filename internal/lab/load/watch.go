@@ -40,6 +40,13 @@ func (r *run) follow(ctx context.Context, node int) error {
 	defer leave()
 	quiet := time.AfterFunc(silence, leave)
 	defer quiet.Stop()
+	r.tasks.Go(func() {
+		for wasShunned := r.roster.shunned(node); pause(following, retryGap); {
+			if !wasShunned && r.roster.shunned(node) {
+				leave()
+			}
+		}
+	})
 	url := r.roster.urls[node]
 	stream, err := r.client.open(following, url+"/v1/events", nil)
 	if err != nil {

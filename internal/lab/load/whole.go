@@ -18,7 +18,7 @@ func (c *Client) Contents(ctx context.Context, node string, id chain.Hash) (*Con
 	if err != nil || !slices.ContainsFunc(batch.Payments, func(e api.Entry) bool { return e.Payment.IsLead() }) {
 		return &Contents{Batch: batch}, err
 	}
-	content, err := c.call(ctx, slowCall, node+"/v1/batches/"+id.String()+"/body", nil)
+	content, err := c.call(ctx, slowCall, node+"/v1/batches/"+id.String()+"/body?attached=true", nil)
 	body := len(batch.Payments) * chain.EntrySize
 	if err == nil && len(content) < body {
 		err = fmt.Errorf("%s gave %d bytes for the %d entries of batch %s", WithoutKey(node), len(content), len(batch.Payments), id)

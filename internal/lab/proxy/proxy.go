@@ -29,6 +29,8 @@ type Condition struct {
 	// partition, it all arrives after the heal unless an end has given up.
 	Cut   bool
 	Delay time.Duration
+	// Loss is the share of packets that must be sent again.
+	Loss float64
 }
 
 // A Route is how one node is reached.
@@ -196,7 +198,7 @@ func (n *Network) read(ctx context.Context, link Link, from net.Conn, chunks cha
 	for {
 		size := n.readPaced(ctx, link, from, buf)
 		select {
-		case chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.distance(link))}:
+		case chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.travelTime(link, size))}:
 		case <-ctx.Done():
 			return
 		}

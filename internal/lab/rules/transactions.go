@@ -177,6 +177,9 @@ func (h *hearing) seat() error {
 		if !exists {
 			return fmt.Errorf("%s has no account", who.Account)
 		}
+		if who == h.e.Sponsor && h.Cutover(who.Account, account) == never {
+			return fmt.Errorf("its sponsor %s must migrate first", who.Account)
+		}
 		h.parties = append(h.parties, &party{Authority: who, account: account})
 	}
 	h.payer = h.parties[0]
@@ -299,9 +302,9 @@ func (h *hearing) cutover() error {
 	case h.e.Date != 0 && account.Nonce%noPast == 0 && account.Nonce&noPlain == 0:
 		h.flags |= noPast
 	case h.e.Date != 0:
-	case h.e.Cutover != cutover || migrates != (cutover == never):
+	case h.e.Cutover != cutover || (cutover == never && !migrates) || (cutover != never && h.step.Migrate != nil):
 		return fmt.Errorf("its payer's cutover is %d", cutover)
-	case !migrates:
+	case cutover != never:
 		h.flags |= noPlain
 	}
 	return nil
@@ -373,6 +376,9 @@ func (h *hearing) settle() error {
 	h.Count = h.payer.account.Nonce%noPast + uint64(h.payer.counted)
 	h.then(func() {
 		h.world.Open(h.id.Payer).Nonce = (h.payer.account.Nonce | h.flags) + uint64(h.payer.counted)
+		for _, sponsor := range h.parties[1:] {
+			h.world.Open(sponsor.Account).Nonce |= converted | noPlain
+		}
 		for _, transfer := range h.step.Transfers {
 			h.world.Open(transfer.To).Balance += transfer.Amount
 		}

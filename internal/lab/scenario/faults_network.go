@@ -3,7 +3,9 @@ package scenario
 import (
 	"context"
 	"net/netip"
+	"slices"
 
+	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/proxy"
 	"harbor.example/kestrel/internal/lab/testnet"
 )
@@ -38,6 +40,11 @@ func (r *run) delay(_ context.Context, step *Step) error {
 	return nil
 }
 
+func (r *run) lose(_ context.Context, step *Step) error {
+	r.changeLinks(step, func(c *proxy.Condition) { c.Loss = float64(step.Percent) / 100 })
+	return nil
+}
+
 func (r *run) throttle(_ context.Context, step *Step) error {
 	for _, node := range step.Nodes.among(r.size()) {
 		r.network.Throttle(node, float64(step.Mbit)*1e6)
@@ -57,23 +64,53 @@ func (r *run) heal(context.Context, *Step) error {
 // changeLinks edits the links from the step's nodes or members to the rest, and back unless
 // it is one-way. "all" has no rest, and means every link.
 func (r *run) changeLinks(step *Step, edit func(*proxy.Condition)) {
+	if step.WholeSite {
+		r.changeSiteLinks(step, edit)
+		return
+	}
+	others := func(size int, chosen Nodes) []int {
+		return where(size, func(i int) bool { return chosen.all || !chosen.has(i) })
+	}
 	if step.Nodes.given() {
-		changeLinks(r.network, r.size(), step.Nodes, step.OneWay, edit)
+		changeLinks(r.network, step.Nodes.among(r.size()), others(r.size(), step.Nodes), step.OneWay, edit)
 	}
 	if step.Members.given() {
-		changeLinks(r.memberNetwork, int(r.Cluster.Anchors)+1+len(r.Cluster.Sites), Nodes{all: step.Members.numbers.all, indexes: r.chosen}, step.OneWay, edit)
+		size, chosen := int(r.Cluster.Anchors)+1+len(r.Cluster.Sites), Nodes{all: step.Members.numbers.all, indexes: r.chosen}
+		changeLinks(r.memberNetwork, chosen.among(size), others(size, chosen), step.OneWay, edit)
 	}
 }
 
-func changeLinks(network *proxy.Network, size int, chosen Nodes, oneWay bool, edit func(*proxy.Condition)) {
+// changeSiteLinks edits every link between the step's sites and the others, those from nodes to members too. Clients stay in reach.
+func (r *run) changeSiteLinks(step *Step, edit func(*proxy.Condition)) {
+	sites, members := r.Cluster.Sites, int(r.Cluster.Anchors)
+	isNear := func(site int) bool { return slices.ContainsFunc(r.targets(step), sites[site].has) }
+	isFar := func(site int) bool {
+		return !isNear(site) && (!step.From.given() || slices.ContainsFunc(step.From.among(r.size()), sites[site].has))
+	}
+	nodesIn := func(chosen func(site int) bool) []int {
+		return where(r.size(), func(node int) bool { return chosen(sites.of(node)) })
+	}
+	endsIn := func(chosen func(site int) bool) []int {
+		return where(members+1+len(sites), func(end int) bool {
+			return (end < members && chosen(sites.of(devnet.Member(end)))) || (end > members && chosen(end-members-1))
+		})
+	}
+	changeLinks(r.network, nodesIn(isNear), nodesIn(isFar), step.OneWay, edit)
+	changeLinks(r.memberNetwork, endsIn(isNear), endsIn(isFar), step.OneWay, edit)
+}
+
+func changeLinks(network *proxy.Network, chosen, others []int, oneWay bool, edit func(*proxy.Condition)) {
 	network.Change(func(links map[proxy.Link]proxy.Condition) {
 		change := func(link proxy.Link) {
 			condition := links[link]
 			edit(&condition)
 			links[link] = condition
 		}
-		for _, inside := range chosen.among(size) {
-			for _, outside := range where(size, func(i int) bool { return i != inside && (chosen.all || !chosen.has(i)) }) {
+		for _, inside := range chosen {
+			for _, outside := range others {
+				if outside == inside {
+					continue
+				}
 				change(proxy.Link{From: inside, To: outside})
 				if !oneWay {
 					change(proxy.Link{From: outside, To: inside})

@@ -30,6 +30,7 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 
 	sightings := slices.DeleteFunc(slices.Clone(r.eavesdropper.seen()), func(s sighting) bool { return r.hostileKeys[s.sender] })
 	o := findings{Report: &r.report, voting: voting, uncarried: uncarried(record), schedule: r.Load.schedule(), renewals: len(record.Renewals)}
+	o.countRounds(sightings)
 	o.turnsMissed = missed(r.turns, sightings)
 	for _, s := range sightings {
 		o.signed = max(o.signed, s.vote.Fork)

@@ -25,9 +25,11 @@ const (
 	// A worker lives for between one and three times shortestLife.
 	shortestLife = 3 * time.Second
 	payoutsLimit = 3 * time.Minute
+	// countOfOrder is what a dated order adds to its payer's count: its record, its stamp and its transfer.
+	countOfOrder = 3
 )
 
-// Payouts is the [payouts] table: workers with no book that pay orders from one key, crash, and repeat each other's.
+// Payouts is the [payouts] table: workers that pay orders from one key, crash, and repeat each other's.
 type Payouts struct {
 	Workers int `toml:"workers"`
 	Orders  int `toml:"orders"`
@@ -176,8 +178,8 @@ func (f *fleet) audit(ctx context.Context) error {
 	switch owed := orders * (orders + 1) / 2; {
 	case payerErr != nil || payeeErr != nil:
 		return errors.Join(payerErr, payeeErr)
-	case payer.Sent() != orders || payee.Balance != owed:
-		return fmt.Errorf("%d orders for %d in all were paid by %d payments of %d", orders, owed, payer.Sent(), payee.Balance)
+	case payer.Sent() != countOfOrder*orders || payee.Balance != owed:
+		return fmt.Errorf("%d orders for %d in all were paid by %d payments of %d", orders, owed, payer.Sent()/countOfOrder, payee.Balance)
 	case f.crashes.Load() == 0:
 		return errors.New("the payouts were over before any worker crashed")
 	case f.rolledBack() < f.MinRolledBack:

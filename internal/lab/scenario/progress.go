@@ -11,23 +11,49 @@ import (
 	"harbor.example/kestrel/internal/lab/check"
 )
 
-// pileUp waits until so many committed blocks are not anchored.
-func (r *run) pileUp(ctx context.Context, step *Step) error {
+// blocks is how many a step waits for. A time counts as one a second, which is the least that a sound chain makes.
+func (s *Step) blocks() chain.Height { return chain.Height(s.Blocks) + chain.Height(s.For.Seconds()) }
+
+// untilBlocks waits for a step's blocks above some height. If it gives a time, one must also come in its last second or later.
+func (r *run) untilBlocks(ctx context.Context, step *Step, above func() chain.Height) error {
+	var late chain.Position
+	if step.For.Duration > 0 {
+		if err := wait.For(ctx, step.For.Duration-time.Second); err != nil {
+			return err
+		}
+		late = r.eavesdropper.top()
+	}
 	return until(ctx, func() bool {
-		return r.eavesdropper.top().Height >= ask(r.anchor, (*anchor.Log).Checkpoint).Height+chain.Height(step.Blocks)
+		top := r.eavesdropper.top()
+		return top.Height >= above()+step.blocks() && (top.Fork > late.Fork || top.Height > late.Height)
 	})
 }
 
+// pileUp waits until so many committed blocks are not anchored.
+func (r *run) pileUp(ctx context.Context, step *Step) error {
+	return r.untilBlocks(ctx, step, func() chain.Height { return ask(r.anchor, (*anchor.Log).Checkpoint).Height })
+}
+
 func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("fewer than %d blocks committed within %s", step.Blocks, step.Within))
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("fewer than %d blocks committed within %s", step.blocks(), step.Within))
 	defer cancel()
 	from := r.eavesdropper.top()
-	return until(ctx, func() bool {
-		top := r.eavesdropper.top()
-		if top.Fork > from.Fork {
+	return r.untilBlocks(ctx, step, func() chain.Height {
+		if top := r.eavesdropper.top(); top.Fork > from.Fork {
 			from = chain.Position{Fork: top.Fork, Height: ask(r.anchor, func(log *anchor.Log) chain.Height { return log.Base(min(top.Fork, log.Fork())).Height })}
 		}
-		return top.Height >= from.Height+chain.Height(step.Blocks)
+		return from.Height
+	})
+}
+
+// awaitSuspended waits until an anchored block leaves a node's key suspended.
+func (r *run) awaitSuspended(ctx context.Context, step *Step, node int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("not suspended within %s", step.Within))
+	defer cancel()
+	return until(ctx, func() bool {
+		return ask(r.anchor, func(log *anchor.Log) bool {
+			return log.SuspendedAt(log.Checkpoint().Cursor).Has(r.cluster.Manifest.Nodes[node].Key)
+		})
 	})
 }
 

@@ -15,6 +15,7 @@ type Report struct {
 	// Passed says that the promises held and nothing is Unmet.
 	Passed bool `json:"passed"`
 	*check.Report
+	Alarms
 	Unmet []string `json:"unmet"`
 	// Notes say where the run departed from the file.
 	Notes []string `json:"notes"`
@@ -46,6 +47,7 @@ func (r *Report) Summary() string {
 	var b strings.Builder
 	b.WriteString(r.Report.Summary())
 	line := func(label, text string) { fmt.Fprintf(&b, "%-14s%s\n", label, text) }
+	line("Alarms", fmt.Sprintf("%d failed rounds in %d blocks, %d elections, %d resets", r.FailedRounds, r.Blocks, r.Elections, len(r.Resets)))
 	if r.ReplayAfterStart > 0 {
 		line("Replay", fmt.Sprintf("it ended %s after the last start", r.ReplayAfterStart))
 	}

@@ -63,10 +63,12 @@ func (s *Scenario) needs() (memory, disk float64) {
 // mostStored estimates how many payments a node keeps in a run that is long enough for it to prune.
 func (s *Scenario) mostStored(rate float64) float64 {
 	const mostBetweenSnapshots = 6.6e6
-	between := min(rate*float64(s.Cluster.SnapshotEvery)*max(s.Cluster.BlockInterval.Seconds(), 0.1), mostBetweenSnapshots)
+	between := min(rate*float64(s.Cluster.SnapshotEvery)*max(s.Cluster.BlockInterval.Seconds(), 1), mostBetweenSnapshots)
 	unpruned := 30 * time.Second
 	for _, step := range s.Steps {
-		unpruned += time.Duration(step.Blocks) * s.Cluster.BlockInterval.Duration
+		if step.Do == "pile-up" {
+			unpruned += step.For.Duration + time.Duration(step.Blocks)*s.Cluster.BlockInterval.Duration
+		}
 	}
 	return 2*between + rate*unpruned.Seconds() + float64(s.Cluster.Retain)/chain.EntrySize
 }

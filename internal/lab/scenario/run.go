@@ -242,6 +242,7 @@ func (r *run) boot(ctx context.Context) error {
 
 // play runs the steps beside the load, and then judges what happened.
 func (r *run) play(ctx context.Context) error {
+	firstTerm := r.anchorTerm(ctx)
 	r.started = time.Now()
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
@@ -279,6 +280,7 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	r.unmet(err)
+	r.report.Elections = max(r.anchorTerm(ctx)-firstTerm, 0)
 	r.judge(ctx, record, outages)
 	if r.Logs != "" {
 		return record.Save(filepath.Join(r.Logs, "record.json.gz"))

@@ -80,7 +80,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 		Name: strings.TrimSuffix(filepath.Base(path), ".toml"), Version: formatVersion,
 		Cluster: Cluster{
 			Validators: 4, Anchors: 1, Wallets: 10_000, MaxBatch: testnet.DefaultMaxBatch, Cores: 2,
-			Epoch: tomlfile.Duration{Duration: 10 * time.Second}, BlockInterval: tomlfile.Duration{Duration: time.Second},
+			Epoch: tomlfile.Duration{Duration: 10 * time.Second}, BlockInterval: tomlfile.Duration{Duration: chain.DefaultBlockInterval},
 			Relay: node.Anchor.Relay, SnapshotEvery: node.Storage.SnapshotEvery, Retain: node.Storage.Retain, LogLevel: node.Log.Level,
 		},
 		Load: Load{Rate: 200},
@@ -93,6 +93,12 @@ func Parse(path string, text []byte) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
+}
+
+// SetPace takes another block interval than the file's.
+func (s *Scenario) SetPace(interval time.Duration) error {
+	s.Cluster.BlockInterval.Duration = interval
+	return s.check()
 }
 
 func (s *Scenario) check() error {

@@ -40,7 +40,7 @@ func TestBadFilesNameTheCause(t *testing.T) {
 		{wait, "[cluster]\nvalidator = 4", "t.toml:4: cluster.validator: unknown key"},
 		{wait, "[cluster]\nvalidators = '4'", "cluster.validators: want a whole number"},
 		{wait, "[cluster]\nvalidators = 0", "at least 1 validator"},
-		{wait, "[cluster]\nepoch = \"1s\"", "longer than cluster.block_interval"},
+		{wait, "[cluster]\nepoch = \"100ms\"", "longer than cluster.block_interval"},
 		{wait, "[load]\nrate = 0", "load.rate"},
 		{wait, "[load]\nphases = [{rate = 5}]", "phase 1 needs a positive duration"},
 		{wait, "[load]\nphases = [{rate = 5, for = '1s', new_accounts = 101}]", "must be a percentage"},

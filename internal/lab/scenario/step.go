@@ -25,6 +25,7 @@ type Step struct {
 	Stake   *chain.Stake      `toml:"stake"`
 	Count   uint32            `toml:"count"`
 	Blocks  uint32            `toml:"blocks"`
+	Percent uint32            `toml:"percent"`
 	Mbit    uint32            `toml:"mbit"`
 	What    string            `toml:"what"`
 	Set     string            `toml:"set"`
@@ -39,6 +40,8 @@ type Step struct {
 
 	// Proposer chooses, in place of Nodes, the one whose turn the last await-turn found.
 	Proposer bool `toml:"proposer"`
+	// From narrows a partition to the links with the sites of these nodes.
+	From Nodes `toml:"from"`
 	// WholeSite adds every machine that shares a site with Nodes or Members.
 	WholeSite bool `toml:"whole_site"`
 }
@@ -64,6 +67,7 @@ var actions = map[string]action{
 	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
+	"await-suspended":     {run: onNodes((*run).awaitSuspended), needs: "nodes within"},
 	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members|proposer within", allows: "whole_site"},
 
 	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members|proposer", allows: "whole_site"},
@@ -76,7 +80,8 @@ var actions = map[string]action{
 	"kill-inner":    {run: (*run).killInner, needs: "count"},
 	"await-current": {run: (*run).awaitCurrent, needs: "within"},
 
-	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way"},
+	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way whole_site from"},
+	"lose":      {run: (*run).lose, needs: "nodes|members percent", allows: "whole_site"},
 	"delay":     {run: (*run).delay, needs: "nodes|members by"},
 	"throttle":  {run: (*run).throttle, needs: "nodes mbit"},
 	"heal":      {run: (*run).heal},
@@ -92,8 +97,8 @@ var actions = map[string]action{
 	"flood":          {run: (*run).flood, needs: "count"},
 	"change-rules":   {run: (*run).changeRules, needs: "set within", allows: "for"},
 
-	"pile-up":         {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
-	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks within"},
+	"pile-up":         {run: (*run).pileUp, needs: "blocks|for", allows: "fit_disk"},
+	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks|for within"},
 	"await-turn":      {run: (*run).awaitTurn, needs: "nodes|whole_site", allows: "members"},
 	"expect-pace":     {run: (*run).expectPace, needs: "every for"},
 	"expect-finality": {run: (*run).expectFinality, needs: "every for"},
@@ -144,7 +149,13 @@ func (s *Step) check(size, members int) error {
 	if s.folders() == nil {
 		return fmt.Errorf(`what is %q; want "data", "signer" or "both"`, s.What)
 	}
-	return errors.Join(s.Nodes.check("nodes", size), s.Members.check(members))
+	if s.Percent > 100 {
+		return fmt.Errorf("percent is %d; want at most 100", s.Percent)
+	}
+	if s.From.given() && !s.WholeSite {
+		return errors.New("from needs whole_site")
+	}
+	return errors.Join(s.Nodes.check("nodes", size), s.From.check("from", size), s.Members.check(members))
 }
 
 func (s *Scenario) checkSteps() error {
@@ -182,5 +193,5 @@ func (s *Scenario) needsMemberProxies() bool {
 }
 
 func (s *Step) actsOnLinks() bool {
-	return s.Do == "partition" || s.Do == "delay" || s.Do == "throttle"
+	return s.Do == "partition" || s.Do == "delay" || s.Do == "lose" || s.Do == "throttle"
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -18,7 +19,7 @@ func (r *run) nodeWith(key chain.Key) int {
 	return slices.IndexFunc(r.plan.Nodes, func(n testnet.Node) bool { return n.Key.Public() == key })
 }
 
-// awaitTurn returns when a block has just committed, and one of the step's running nodes is to propose the next.
+// awaitTurn returns when a block has just committed, and one of the step's running nodes is to propose the next, or among quick blocks the one after.
 // It goes by the set of all registrations, so none may be waiting.
 // It asks a node, since the eavesdropper may hear of a commit only with the next proposal.
 func (r *run) awaitTurn(ctx context.Context, step *Step) error {
@@ -27,9 +28,13 @@ func (r *run) awaitTurn(ctx context.Context, step *Step) error {
 		return errors.New("no node is running")
 	}
 	var turn chain.Position
+	ahead := chain.Height(1)
+	if r.Cluster.BlockInterval.Duration < time.Second {
+		ahead = 2 // the next is proposed before a fault could strike
+	}
 	err := r.cluster.Await(ctx, up[:1], func(s api.Status) bool {
 		last := turn
-		turn = chain.Position{Fork: s.Fork, Height: s.Height + 1, Step: chain.Propose}
+		turn = chain.Position{Fork: s.Fork, Height: s.Height + ahead, Step: chain.Propose}
 		r.proposer = r.nodeWith(ask(r.anchor, func(log *anchor.Log) chain.Key {
 			return log.Rota(min(turn.Fork, log.Fork()), log.Registrations(), turn.Height).Proposer(0)
 		}))

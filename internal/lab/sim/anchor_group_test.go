@@ -146,14 +146,30 @@ func (w *world) seatJoinerUnheard() (founders []*node, joiner *node) {
 
 // A single anchor that is restored here signs on without that block, as TestOpenARestoredAnchorGoesByASetThatAResetReplaced shows.
 func TestAGroupKeepsASetThatOnlyItHasHeardOf(t *testing.T) {
+	type story struct {
+		anchors int
+		harm    func(*anchorGroup)
+	}
+	// Among three, a follower publishes an entry as soon as it has it. Among five, only the leader knows of the commit at first.
+	stories := map[string]story{"a power cut puts back the leader of five": {5, func(g *anchorGroup) {
+		leader := g.leader()
+		g.each(func(m *anchorMember) {
+			g.w.expect(m == leader || m.life.Length() < leader.life.Length(), "%s has published the last entry too", m)
+		})
+		g.cutPower()
+		leader.putBack(leader.oldDisks())
+	}}}
 	for name, harm := range oneOldDisk {
+		stories[name] = story{3, harm}
+	}
+	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
-			playWithGroup(t, 2, 3, func(p *plan) { p.spares = 1 }, func(w *world, g *anchorGroup) {
+			playWithGroup(t, 2, story.anchors, func(p *plan) { p.spares = 1 }, func(w *world, g *anchorGroup) {
 				g.backUpSome()
 				founders, joiner := w.seatJoinerUnheard()
 				final := w.model.checkpoint()
 				w.untilHealed(cutFromAnchor(joiner))
-				harm(g)
+				story.harm(g)
 				g.each((*anchorMember).start)
 				each(founders, func(n *node) { n.cutFromAnchor = false })
 				lacksIt := func() bool { return g.signs() && g.leader().life.Authority().Log().Checkpoint().Height < final.Height }
@@ -337,7 +353,9 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 		first.putBack(first.oldDisks())
 		first.severed = true
 		first.start()
-		w.runFor(20 * time.Second)
+		w.runFor(time.Second)
+		each(w.nodes, func(n *node) { n.process.reader.via = 0 }) // it learns of the others from the entries that a quorum hands back
+		w.runFor(19 * time.Second)
 		w.finalizeBlock()
 		w.expect(!first.life.View().Leads, "it still takes itself for the whole anchor")
 		first.severed = false

@@ -219,6 +219,9 @@ func (m *anchorMember) do(work func(*memberLife)) {
 		m.g.send(m, msg)
 	}
 	if view := life.View(); view != life.seen {
+		if view.Leads && (life.seen == nil || !life.seen.Leads) {
+			m.g.announceLeader()
+		}
 		polls := life.polls
 		life.seen, life.polls = view, nil
 		for _, again := range polls {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -21,12 +22,15 @@ type anchorReader struct {
 	anchorClient
 	// answering names a roll call whose outcome it has yet to read.
 	answering chain.Hash
+	// source is the process that sends it entries on a line, or nil.
+	source *memberLife
 }
 
 func (p *process) startReading() {
 	r := &anchorReader{process: p, anchorClient: anchorClient{p.w.group, p.w.dice.IntN(len(p.w.group.members))}}
 	p.reader = r
 	r.onLoop(0, r.poll)
+	r.onLoop(0, r.keepLines)
 	r.askHead()
 }
 
@@ -49,9 +53,9 @@ func (r *anchorReader) poll() {
 		r.onLoop(savePoll, r.poll)
 		return
 	}
-	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
+	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Lined: r.source != nil, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
 	if read.Reader, read.Build = r.id, release.Running(); r.w.adversary.deniesNotice(r.process) {
-		read.Noted = 0
+		read.Noted, read.Kept = 0, 0
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
 		life := m.life
@@ -110,6 +114,9 @@ func (m *anchorMember) servePassed(read *service.Read, done func(remote.Page, er
 	if err != nil || roll != nil {
 		done(remote.Page{Roll: roll}, err)
 		return
+	}
+	if first.Stage.Signs() {
+		w.byKey[read.Reader][0].notePoll(read.Able)
 	}
 	giveUp, answered := w.now.Add(remote.PollWait), false
 	if !first.Stage.Signs() {
@@ -184,19 +191,26 @@ func (r *anchorReader) acknowledge(held *remote.Holding) {
 		return
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
-		if _, err := m.life.View().Check(&service.Read{Holding: *held}); err == nil {
-			_ = m.life.Acknowledge(held) // the next poll says it again
-		}
 		reply(func() {})
+		r.w.after(0, func() {
+			m.onceLevel(held.Len, 200*time.Millisecond, func(life *memberLife) {
+				if _, err := life.View().Check(&service.Read{Holding: *held}); err == nil {
+					_ = life.Acknowledge(held) // the next poll says it again
+				}
+			})
+		})
 	}, func(error) {})
 }
 
 func (r *anchorReader) handBack(held remote.Holding) {
-	has := uint64(math.MaxUint64)
-	if leader := r.g.leader(); leader != nil {
-		has = leader.life.Length()
+	has, anchored := uint64(math.MaxUint64), r.replica.Anchor().Checkpoint()
+	if leader := cmp.Or(r.g.members[r.via%len(r.g.members)].leaderInReach(), r.g.leader()); leader != nil {
+		has, anchored = leader.life.Length(), leader.life.View().Log().Checkpoint()
 	}
 	page, summary := r.replica.Poll.HandBack(held, has, handBackPage)
+	if page.Commit = r.replica.Poll.Commit(held, anchored.Height); page.Commit != nil {
+		r.w.note("commit handed back", r.process)
+	}
 	if held.Noted == 0 { // a liar's
 		page.Notice = nil
 	}

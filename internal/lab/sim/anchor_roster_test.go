@@ -112,6 +112,7 @@ func TestABackupFromBeforeItsMembersWereReplacedFindsTheNewOnes(t *testing.T) {
 		w.within(commitLimit, "a quorum has the whole log", func() bool { safe, _ := w.copiedEntries(); return safe == w.model.entries })
 		list, _ := w.anchor.authority.Log().Fact(group.RosterKind)
 		g.killAll()
+		w.runFor(time.Second) // or a hello that is still on its way would bring the list
 		g.each(func(m *anchorMember) { m.putBack(m.oldDisks()); m.start() })
 		w.within(time.Minute, "it has long heard nobody", func() bool { return kept.life.raft.Status().Forsaken })
 		kept.do(func(life *memberLife) { w.must(life.HearRoster(list)) })

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -159,6 +160,9 @@ func (c *coldThird) vouchForRoot(root chain.Hash, pieces func(uint64) (*store.Sn
 	c.drop(func(from, to *node, m *wire.Message) bool {
 		if to.byzantine && m.Want != nil && m.Want.Kind == wire.WantPiece && m.Want.ID == forged.ID() {
 			piece, err := pieces(m.Want.Count)
+			if errors.Is(err, store.ErrNotFound) { // the joiner went by the size of the true state
+				return false
+			}
 			c.must(err)
 			piece.Batch = forged
 			z.send(to, from, &wire.Message{Piece: piece})

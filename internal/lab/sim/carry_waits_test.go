@@ -83,6 +83,9 @@ func TestFaultyProposerNeitherStarvesNorBeatsTheFallback(t *testing.T) {
 				if rivals[m.Proposal] == nil {
 					p := &wire.Proposal{Header: m.Proposal.Header, Round: m.Proposal.Round}
 					batch := z.as(liar).forcedBatch(p, respend.Payment)
+					if batch == nil {
+						return false // the forger has not seen the parent's body
+					}
 					w.model.bodies[batch.Header.ID()] = batch
 					p.Header.Tip, p.Batch = batch.Header.Ref(), &batch.Header
 					rivals[m.Proposal] = &wire.Message{Proposal: z.signed(liar, p), Batch: batch}

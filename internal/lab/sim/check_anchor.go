@@ -29,7 +29,12 @@ func (m *model) readLog(log *anchor.Log) bool {
 			m.w.note("a start is logged", m.w.byKey[*e.Started])
 		case e.Renewal:
 			m.w.note("renewal")
-			m.openFork(log)
+			m.openFork(log, m.required())
+		case isList(&e):
+			m.readSuspensions(&e)
+		case e.IsRescue():
+			m.w.note("rescue")
+			m.openFork(log, uint64(len(m.postedIn)))
 		case isEscrowStep(&e):
 			m.readEscrowStep(&e)
 		case e.IsRuleStep():
@@ -52,13 +57,15 @@ func (m *model) startEpoch(log *anchor.Log, number uint64) {
 	m.epoch = number
 	m.w.tracef("epoch %d", number)
 	if m.overdue() > max(m.checkpoint().Cursor, m.current().cutoff) {
-		m.openFork(log)
+		m.openFork(log, m.required())
 	}
 }
 
-func (m *model) openFork(log *anchor.Log) {
+// required counts the registrations that the next anchored block must hold.
+func (m *model) required() uint64 { return max(m.overdue(), m.checkpoint().Cursor, m.current().cutoff) }
+
+func (m *model) openFork(log *anchor.Log, cutoff uint64) {
 	checkpoint, old := m.checkpoint(), m.current()
-	cutoff := max(m.overdue(), checkpoint.Cursor)
 	if checkpoint.Fork < m.fork() {
 		m.w.note("reset during a reset")
 	}

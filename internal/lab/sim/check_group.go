@@ -129,6 +129,7 @@ func (c *groupChecks) loseFrom(w *world, kept uint64) {
 	c.keptByRestores = append(c.keptByRestores, kept)
 	m.loseRulesFrom(kept)
 	m.loseMoneyFrom(kept)
+	m.loseSuspensionsFrom(kept)
 	w.must(mirror.Apply(mirror.DraftDrop(w.now, kept)))
 	m.entries, m.log, m.epoch = kept, m.log[:kept], mirror.Log().Epoch().Number
 }

@@ -32,8 +32,6 @@ type batchState struct {
 	forced []int
 	// pauses has the forks whose arrears hold payments back after it.
 	pauses []chain.Fork
-	// lacksOrphans says that some replay has passed an orphan that did not come.
-	lacksOrphans bool
 }
 
 // extends reports whether b is ancestor or comes after it on the same chain.

@@ -19,11 +19,14 @@ func (m *model) beginReplay(state *batchState) {
 		m.w.fail("batches are valid", "batch %d has a replay that is malformed, or comes before its protocol or its reset: %v", state.header.Seq, err)
 	}
 	state.replay, state.charged = replay, state.rules.WithFees(replay.Fees)
+	if replay.Arrears.IsCensus() {
+		m.w.counts["a census was taken"]++
+		return
+	}
 	state.pauses = slices.DeleteFunc(slices.Clone(state.pauses), func(fork chain.Fork) bool { return fork == replay.Arrears.Fork })
 	if replay.Arrears.Pauses {
 		state.pauses = append(state.pauses, replay.Arrears.Fork)
 	}
-	state.lacksOrphans = state.lacksOrphans || replay.Arrears.Passed > 0
 	m.w.counts["a batch replayed"]++
 	if replay.Fees != state.rules.Fees() {
 		m.w.counts["a replay restated its fees"]++

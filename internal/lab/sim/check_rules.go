@@ -132,7 +132,7 @@ func (m *model) readRuleStep(e *anchor.Entry) {
 	case anchor.RulesProposed:
 		r.proposed = append(r.proposed, step)
 	case anchor.RulesEnacted:
-		set := w.members.sets[max(m.checkpoint().Cursor, m.overdue())]
+		set := w.members.sets[m.required()]
 		if !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return slices.Contains(r.consents, consent{step.ID, key}) })) {
 			w.fail(checkRulesApproved, "entry %d enacts a change that too few have approved", e.Index)
 		}

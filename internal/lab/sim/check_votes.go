@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -55,11 +54,8 @@ type tally struct {
 
 // sent judges a message that a node's production code sent.
 func (m *model) sent(n *node, message *wire.Message) {
-	for _, b := range message.Bulletins {
-		if content := new(wire.Message); b.From == wire.TagOf(n.id) && codec.Decode(b.Content, content) == nil {
-			m.w.counts["bulletin sent"]++
-			m.sent(n, content)
-		}
+	if message.Collection != nil {
+		m.w.counts["bundle of votes sent"]++
 	}
 	switch {
 	case !n.honest():

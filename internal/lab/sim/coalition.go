@@ -34,7 +34,7 @@ func withCoalition(p plan) plan {
 	})
 	p.manyLostDisks = d.chance(0.5)
 	// With no interval, one large validator would make thousands of blocks in that time.
-	p.healedFor, p.blockInterval = 30*time.Second, max(p.blockInterval, 500*time.Millisecond)
+	p.healedFor, p.blockInterval = 30*time.Second, max(p.blockInterval, chain.DefaultBlockInterval)
 	return p
 }
 

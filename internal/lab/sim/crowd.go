@@ -30,6 +30,8 @@ type crowd struct {
 	failsOver bool
 	// balanced posts only to nodes that are ready, as a balancer that asks /readyz does.
 	balanced bool
+	// shunned are nodes that it never posts to.
+	shunned []*node
 
 	nonces map[int]uint64
 	orders []*order

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -34,7 +35,7 @@ func (c *crowd) post(o *order) {
 // drawNode tries for a running node other than the last one. It returns nil if it finds none. With only
 // a few tries, a set that is mostly down would use up the resends on nodes that a real client has learned to shun.
 func (c *crowd) drawNode(o *order) (p *process) {
-	for tries := 0; tries < 8*len(c.w.nodes) && (p == nil || p == o.at || (c.balanced && !p.answers())); tries++ {
+	for tries := 0; tries < 8*len(c.w.nodes) && (p == nil || p == o.at || slices.Contains(c.shunned, p.node) || (c.balanced && !p.answers())); tries++ {
 		p = pick(c.w.dice, c.w.nodes...).process
 	}
 	return p

@@ -30,13 +30,12 @@ func (n *node) measureDisk(size int64) {
 func (w *world) loadDisks(size func(*node) int64) {
 	var tick func()
 	tick = func() {
-		if w.wallets.stopped {
-			return
-		}
 		for _, n := range w.nodesWhere((*node).running) {
 			n.measureDisk(size(n))
 		}
-		w.payInBulk(60)
+		if !w.wallets.stopped {
+			w.payInBulk(60)
+		}
 		w.after(250*time.Millisecond, tick)
 	}
 	tick()

@@ -45,7 +45,7 @@ var (
 )
 
 func faultNamed(name string) fault {
-	for _, table := range []map[string]fault{memberFaults, disasters, signerFaults} {
+	for _, table := range []map[string]fault{memberFaults, disasters, signerFaults, outages} {
 		if f := table[name]; f != nil {
 			return f
 		}

@@ -82,7 +82,7 @@ func TestLiarsThatClaimNoLagAndPushNothingSoonLoseTheirPlace(t *testing.T) {
 func TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock(t *testing.T) {
 	needsFaultsTag(t)
 	for _, anchors := range []int{1, 3} {
-		playWithGroup(t, 2, anchors, func(p *plan) { p.blockInterval = 250 * time.Millisecond }, func(w *world, g *anchorGroup) {
+		playWithGroup(t, 2, anchors, byNotices(func(p *plan) { p.blockInterval = 250 * time.Millisecond }), func(w *world, g *anchorGroup) {
 			each(w.nodes, func(n *node) { n.lag = w.dice.span(600*time.Millisecond, time.Second) })
 			for range 3 {
 				g.backUpSome()
@@ -121,5 +121,54 @@ func TestAProofThatDiesWithItsLeaderAtTheDeadlineBringsNoReset(t *testing.T) {
 		release()
 		w.within(w.plan.epoch, "the epoch ends", func() bool { return w.model.epoch > due })
 		w.expect(w.model.fork() == 0, "there was a reset")
+	})
+}
+
+// Commits alone make these blocks final, and nodes read of that up to a second late, so each restore loses the newest proofs.
+func TestRestoresAtTenBlocksASecondKeepEveryFinalBlock(t *testing.T) {
+	needsFaultsTag(t)
+	for _, anchors := range []int{1, 3} {
+		fast := func(p *plan) {
+			p.blockInterval, p.maxLag, p.relay, p.epoch = 100*time.Millisecond, time.Second, false, time.Minute
+		}
+		playWithGroup(t, 2, anchors, fast, func(w *world, g *anchorGroup) {
+			each(w.nodes, func(n *node) { n.lag = w.dice.span(500*time.Millisecond, time.Second) })
+			for round := range 3 {
+				g.backUpSome()
+				w.finalizeBlock()
+				w.runFor(w.dice.span(time.Second, 3*time.Second))
+				restart := loseEveryDisk(w)
+				if w.runFor(4 * time.Second); round == 1 { // so they go by their disks
+					each(w.nodes, func(n *node) { n.kill(); n.start() })
+				}
+				restart()
+				w.runFor(10 * time.Second)
+				w.within(wholeLimit, "the group is restored", g.isWhole)
+				w.finalizeBlock()
+			}
+			// This backup has all that the nodes have read, so nothing but their commits can hold the roll call up.
+			g.each((*anchorMember).takeBackup)
+			backedUp := w.model.checkpoint().Height
+			w.within(commitLimit, "a later block is final", func() bool { return w.model.checkpoint().Height > backedUp })
+			g.checks.mayLoseFrom, _ = w.copiedEntries()
+			onGroup((*anchorGroup).restoreAll)(w)()
+			w.within(wholeLimit, "the group is restored", g.isWhole)
+			w.finalizeBlock()
+			w.expect(w.counts["commit handed back"] > 0, "no commit was handed back")
+		})
+	}
+}
+
+func TestACommitMakesABlockFinalWithNoNotice(t *testing.T) {
+	playWithGroup(t, 2, 3, func(p *plan) { p.epoch = time.Minute }, func(w *world, _ *anchorGroup) {
+		w.finalizeBlock()
+		for range 5 {
+			w.commitBlocks(1)
+			block := w.model.head()
+			w.within(time.Second, "the block is final", func() bool {
+				w.expect(!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process.replica.Poll.Feed.Noted() >= block.Height }), "a notice was sent")
+				return w.model.checkpoint().Height >= block.Height
+			})
+		}
 	})
 }

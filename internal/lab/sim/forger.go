@@ -125,6 +125,10 @@ func (f forger) lie(m *wire.Message) bool {
 }
 
 func (f forger) withholdShards(m *wire.Message) bool {
+	if m.Collection != nil {
+		f.spoilBundle(m)
+		return true
+	}
 	if m.Shard == nil && (m.Proposal == nil || m.Batch == nil) {
 		return false
 	}
@@ -220,7 +224,7 @@ func (f forger) lieAboutRuns(m *wire.Message) bool {
 		m.After = pick(f.w.dice, nil, new(pack.Name(m.Run)), new(pack.Name(nil)))
 	case m.StandIns != nil:
 		sent := m.StandIns.Payments
-		m.StandIns = &wire.StandIns{Run: m.StandIns.Run, Payments: pick(f.w.dice, nil, slices.Repeat(sent, 3), f.flip(sent))}
+		m.StandIns = &wire.StandIns{Run: m.StandIns.Run, Payments: pick(f.w.dice, nil, slices.Repeat(sent, 3), f.flip(sent)), Withheld: slices.Concat(m.StandIns.Withheld, sent[:len(sent)/2])}
 	case len(m.Checked) > 0:
 		m.Checked = pick(f.w.dice, nil, m.Checked[1:], slices.Repeat(m.Checked, 3), f.flip(m.Checked))
 	case m.Status != nil:

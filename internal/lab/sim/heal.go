@@ -26,7 +26,7 @@ func (w *world) healQuorum() demand {
 		up[n.id] = !n.faulty() && !n.retired
 	}
 	quorumOfAll := func(sets []*chain.Set) bool {
-		return !slices.ContainsFunc(slices.Concat(sets, w.members.resized(w.members.stakes)), func(set *chain.Set) bool {
+		return !slices.ContainsFunc(slices.Concat(sets, []*chain.Set{w.members.latest()}, w.members.resized(w.members.stakes)), func(set *chain.Set) bool {
 			return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return up[key] }))
 		})
 	}

@@ -50,6 +50,7 @@ func withRunOfSmallLiars(t *testing.T, honest int, run chain.Height, script func
 	shape := func(p *plan) {
 		noWallets(p)
 		p.validators, p.maxValidators, p.latency, p.snapshotEvery = honest+liarCount, honest+liarCount, 150*time.Millisecond, 1024
+		p.gatherFrom = p.validators // the script needs each honest vote to arrive within the latency
 	}
 	onceSuited(t, shape, func(w *world) bool {
 		liars := w.nodes[honest:]

@@ -30,7 +30,9 @@ func TestVoteSignedBeforeACrashGoesOutAgain(t *testing.T) {
 		heal()
 		victim.start()
 		w.awaitSent(func(from, _ *node, m *wire.Message) bool {
-			return from == victim && len(m.Votes) > 0 && m.Votes[0] == *lost
+			// A turn that is passed over has its nil precommit signed at once, which then stands in for the prevote.
+			passedOver := chain.Ballot{Position: chain.Position{Height: height, Round: lost.Round, Step: chain.Precommit}}
+			return from == victim && len(m.Votes) > 0 && (m.Votes[0] == *lost || (lost.Value.IsZero() && m.Votes[0].Ballot == passedOver))
 		})
 		w.commitBlocks(2)
 	})
@@ -104,7 +106,7 @@ func TestPrevoteQuorumShownToOneNodeRoundAfterRound(t *testing.T) {
 			for _, vote := range m.Votes {
 				highest = max(highest, vote.Round)
 				if vote.Step == chain.Prevote && !vote.Value.IsZero() && int(vote.Round)%4 != to.index {
-					return w.dice.chance(0.7)
+					return w.dice.chance(0.87) // each pulse repeats it
 				}
 			}
 			return m.Valid != nil || (m.Proposal != nil && m.Proposal.Evidence != nil)

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/chain"
 )
 
 // withLoad turns a plan into one with large batches, a crowd and heavier hostile clients.
@@ -13,6 +15,9 @@ func withLoad(p plan) plan {
 	p.faults, p.tricks = someOf(d, p.faults, pick(d, 0, 0, 0.3)), someOf(d, p.tricks, pick(d, 0, 0.5))
 	p.bulky, p.rich, p.realSignatures, p.encode, p.manyLostDisks = true, true, false, false, false
 	p.blockInterval, p.jobTime, p.directBytes, p.alwaysBusy = time.Second, time.Millisecond, 0, false
+	if p.seed%3 == 1 {
+		p.blockInterval = chain.DefaultBlockInterval
+	}
 	p.maxBatch, p.crowdWallets = pick(d, 500, 1000, 2000), 1000
 	p.extraWallets += p.crowdWallets
 	p.pests, p.pestPost, p.pestPayments = someOf(d, pestNames, pick(d, 0.2, 0.5, 1)), pick(d, 2000, 30_000), 500_000

@@ -12,8 +12,10 @@ import (
 type members struct {
 	stakes []chain.Validator
 	nonces map[chain.Key]uint64
-	// sets has the set at each cursor, and distinct has each run of equal sets once.
+	// sets has the set at each cursor. distinct has each run of equal sets once, as they are before suspension.
 	sets, distinct []*chain.Set
+	// listed are the keys that the next registration leaves suspended.
+	listed []chain.Key
 	// absentees are keys that register in floods and never run a node.
 	absentees []chain.Signer
 	// otherSeats are the sizes of set that changes of rules have proposed.
@@ -25,7 +27,7 @@ func newMembers(g *chain.Genesis) members {
 	return members{stakes: g.Validators, nonces: map[chain.Key]uint64{}, sets: []*chain.Set{first}, distinct: []*chain.Set{first}}
 }
 
-func (m *members) latest() *chain.Set { return m.sets[len(m.sets)-1] }
+func (m *members) latest() *chain.Set { return m.distinct[len(m.distinct)-1] }
 
 func (m *members) stakeOf(key chain.Key) chain.Stake {
 	if i := slices.IndexFunc(m.stakes, func(v chain.Validator) bool { return v.Key == key }); i >= 0 {
@@ -48,7 +50,7 @@ func (m *members) admit(r *chain.Registration, maxValidators int) {
 	} else {
 		m.distinct = append(m.distinct, set)
 	}
-	m.sets = append(m.sets, set)
+	m.sets = append(m.sets, set.Suspending(func(key chain.Key) bool { return slices.Contains(m.listed, key) }))
 }
 
 // withinBudget reports whether less than a third of set's stake is faulty. Some

@@ -153,15 +153,19 @@ mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if f
 directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
 
 # Without the hand-back of notices.
-mutate internal/anchor/service/rollcall.go 'if h.Noted > call.Noted() &&' 'if false &&'
+mutate internal/anchor/service/rollcall.go 'if call.LacksWord(SavedBy(h)) {' 'if false {'
 directed TestRestoresThatLoseEntriesKeepEveryFinalBlock 'anchored blocks stay'
+
+# Without the hand-back of commits.
+mutate internal/anchor/authority/commits.go 'return c.authority.CountsCommits() &&' 'return false &&'
+directed TestRestoresAtTenBlocksASecondKeepEveryFinalBlock 'anchored blocks stay'
 
 # Without the withdrawal of a late notice.
 mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
 # Without the wait for a quorum to save a change of rules.
-mutate internal/anchor/service/enacting.go 'case s.turn.readers.saved(s.signers()) <= last.Index:' 'case false:'
+mutate internal/anchor/service/enacting.go 'case s.savedByQuorum() <= last.Index:' 'case false:'
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
 # Without the promise of the next epoch's length.
@@ -177,7 +181,7 @@ mutate internal/payments/store/rules.go 'amends && !slices.Contains(enacted, cha
 random 'only a quorum changes the rules' -rules
 
 # Without the wait for a quorum to save a movement.
-mutate internal/anchor/service/escrow.go 's.turn.readers.saved(s.signers()))' 's.authority.Log().Len())'
+mutate internal/anchor/service/escrow.go 's.savedByQuorum())' 's.authority.Log().Len())'
 directed TestAMovementOutlivesARestoreAtEachStep 'no restore loses a confirmed movement'
 
 # Without the memory of deposits' IDs.
@@ -215,6 +219,10 @@ random 'batches are valid' -transactions
 # Without the comparison of a transaction's entries with what it did.
 mutate internal/payments/ledger/execute.go '!mixed.holds(i, e.effect)' 'false'
 random "a transaction's entries explain its balances" -transactions
+
+# Without the wait for a rescue's witnesses.
+mutate internal/anchor/service/notices.go ' || s.lacksWitnesses() {' ' {'
+directed TestNoBlockOfARescueIsFinalUntilItHasWitnesses 'the script'
 
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict

@@ -83,8 +83,9 @@ func (w *world) relinkPair(a, b *node) {
 	if mayStay && pa.links[b.index] == pb {
 		return
 	}
-	pa.closeLink(b)
-	pb.closeLink(a)
+	timedOut := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && pa.links[b.index] == pb
+	pa.closeLink(b, timedOut)
+	pb.closeLink(a, timedOut)
 	if mayOpen {
 		pa.openLink(pb)
 		pb.openLink(pa)
@@ -98,12 +99,16 @@ func (p *process) openLink(peer *process) {
 	p.links[peer.index] = peer
 }
 
-func (p *process) closeLink(peer *node) {
+func (p *process) closeLink(peer *node, timedOut bool) {
 	if p == nil || p.links[peer.index] == nil {
 		return
 	}
 	p.links[peer.index] = nil
-	if key := peer.id; !p.linkedTo(key) {
+	switch key := peer.id; {
+	case p.linkedTo(key):
+	case timedOut:
+		p.input(func() { p.replica.PeerSilent(key) })
+	default:
 		p.input(func() { p.replica.PeerDown(key) })
 	}
 }
@@ -152,7 +157,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 		})
 	}
 	from.upload(m.Priority(), size, frame, func() {
-		w.after(w.delay(), deliver)
+		w.after(w.delayBetween(from.node, to), deliver)
 		if w.dice.chance(w.repeats) {
 			w.after(w.dice.span(0, 5*time.Second), deliver)
 		}

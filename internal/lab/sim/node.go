@@ -90,6 +90,8 @@ type node struct {
 	signatures signatures
 	// shown is the last receipt that it gave for each payment.
 	shown map[*payment]shownReceipt
+	// presentFrom and presentAt bound its newest run of polls that said it could vote.
+	presentFrom, presentAt chain.Time
 }
 
 type backup struct {

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 )
 
 // savePoll is how often a reader looks whether its node has saved what the last poll brought.
@@ -37,7 +38,7 @@ func (p *process) Acknowledge(held remote.Holding) {
 		w.after(w.delay(), func() {
 			if !p.cutFromAnchor && p.staleAnchor == nil {
 				// A restarted anchor has forgotten the proof, which is then sent again.
-				_ = w.callAnchor(func(a *authority.Authority) error { a.CountSaver(p.id, held.Len, held.Noted); return nil })
+				_ = w.callAnchor(func(a *authority.Authority) error { a.CountSaver(p.id, service.SavedBy(&held)); return nil })
 			}
 		})
 	}

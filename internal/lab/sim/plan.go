@@ -3,8 +3,10 @@ package sim
 import (
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // A plan is the shape of one run. Each seed uses only some kinds of fault and
@@ -53,9 +55,13 @@ type plan struct {
 	// encode passes every message through the codec. It is slow, so few seeds do.
 	encode bool
 
+	// geography takes the place of latency between nodes, if it is set.
+	geography        geography
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
+	// passTime is how long a pass of a node's loop keeps it from its next input.
+	passTime time.Duration
 	// A node's cores take these times to check a signature, to execute a payment, and to send or receive.
 	signatureTime, paymentTime, messageTime, kilobyteTime time.Duration
 	// uplinkRate is the bytes that a node can send in a second, or 0 for any number.
@@ -130,7 +136,7 @@ func drawPlan(seed uint64, validators int) plan {
 	p.unevenStake = d.chance(0.6)
 
 	p.epoch = time.Duration(d.between(3, 8)) * time.Second
-	p.blockInterval = pick(d, time.Second, time.Second, time.Second, 500*time.Millisecond)
+	p.blockInterval = pick(d, time.Second, time.Second, chain.DefaultBlockInterval, 500*time.Millisecond)
 	p.maxBatch = pick(d, 2, 16, 16, 100)
 	p.snapshotEvery = pick[uint64](d, 2, 4, 8, 1000)
 	p.relay = d.chance(0.7)
@@ -146,7 +152,7 @@ func drawPlan(seed uint64, validators int) plan {
 		p.snapshotEvery = max(p.snapshotEvery, 8)
 	}
 	if d.chance(0.02) && p.validators > 3 && p.validators <= 10 && !p.unevenStake {
-		p.blockInterval, p.latency, p.snapshotEvery = 0, 70*time.Millisecond, 64
+		p.blockInterval, p.latency, p.snapshotEvery = 0, 70*time.Millisecond, 16
 	}
 	p.paymentGap = pick[time.Duration](d, 100, 400, 400, 2000) * time.Millisecond
 
@@ -162,7 +168,7 @@ func drawPlan(seed uint64, validators int) plan {
 	p.directBytes = pick(d, 0, 1)
 	p.alwaysBusy = pick(d, false, true, true, false)
 	if seed%3 != 0 {
-		p.summaries = anchor.Period{Batches: p.snapshotEvery}
+		p.summaries = anchor.Period{Batches: chainstate.Quickest(max(p.blockInterval, chain.DefaultBlockInterval)).In(time.Duration(p.snapshotEvery) * time.Second)}
 	}
 	p.newHomes, p.leaversGo = seed%4 != 0, seed%7 < 4
 	if seed%5 == 2 {

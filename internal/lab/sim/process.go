@@ -51,9 +51,9 @@ type process struct {
 	wanted map[chain.Key]bool
 	links  []*process
 	// inbox holds inputs until the loop's next pass, which is at wake.
-	inbox []func()
-	wake  chain.Time
-	lanes [jobs.Parallel]lane
+	inbox           []func()
+	wake, steppedAt chain.Time
+	lanes           [jobs.Parallel]lane
 	// held has the work that came due during a pause.
 	paused bool
 	held   []func()
@@ -212,7 +212,7 @@ func (p *process) resume() {
 // input queues a call on the loop. Those that arrive close together share one Step.
 func (p *process) input(call func()) {
 	p.inbox = append(p.inbox, call)
-	p.wakeAt(p.w.now + 1)
+	p.wakeAt(max(p.w.now+1, p.steppedAt.Add(p.w.plan.passTime)))
 }
 
 func (p *process) wakeAt(t chain.Time) {
@@ -228,7 +228,7 @@ func (p *process) wakeAt(t chain.Time) {
 }
 
 func (p *process) step() {
-	p.wake = never
+	p.wake, p.steppedAt = never, p.w.now
 	if second := p.w.now / 1000; second != p.second {
 		p.second, p.steps = second, 0
 	}
@@ -363,9 +363,12 @@ func (p *process) Prove(run []chain.Certificate, custodians []anchor.Custodian, 
 		return
 	}
 	upload := min(time.Duration(len(run))*p.w.anchor.uploadTime, replica.ProofTimeout)
+	held := p.w.anchor.holds > 0
 	p.w.after(p.w.delay()+upload, func() {
 		err := errAnchorUnreachable
-		if p.reader == nil && !p.cutFromAnchor && upload < replica.ProofTimeout {
+		if held { // a script that kills a block's holders and then ends the hold means that block to stay unproved
+			err = errProofHeld
+		} else if p.reader == nil && !p.cutFromAnchor && upload < replica.ProofTimeout {
 			err = p.w.prove(run, custodians...)
 		}
 		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })

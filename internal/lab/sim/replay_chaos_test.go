@@ -39,7 +39,8 @@ func TestReplaysUnderRandomFaults(t *testing.T) {
 func (w *world) sufferReplay(faults []string) {
 	release, set := w.holdProofs(), w.nodes[4:]
 	w.runFor(w.dice.span(5*time.Second, 30*time.Second))
-	holders := w.resetWithoutHolders(release)[:w.dice.between(1, 3)]
+	holders := w.resetWithoutHolders(func() {})[:w.dice.between(1, 3)]
+	release() // only now, or the adversary could anchor a block that none but the dead hold
 	w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
 	set[0].byzantine = w.dice.chance(0.5)
 	for _, n := range holders {

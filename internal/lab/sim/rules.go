@@ -23,7 +23,7 @@ func (w *world) drawSettings() chain.Settings {
 			set[name] = fmt.Sprint(value)
 		}
 	}
-	draw("block_interval", pick(d, 300*time.Millisecond, 500*time.Millisecond, time.Second))
+	draw("block_interval", pick(d, chain.DefaultBlockInterval, 500*time.Millisecond, time.Second))
 	draw("epoch", d.span(3*time.Second, w.plan.epoch))
 	draw("fee", d.IntN(4))
 	draw("opening_fee", pick(d, 0, 2))

@@ -32,15 +32,24 @@ func (w *world) healAll() {
 func (w *world) demandSettlement() {
 	w.healAll()
 	m, fork := w.model, w.model.fork()
-	w.await(checkSettlement, func() string {
+	limit := w.now.Add(settlementLimit)
+	lacking := func(excused func(*payment) bool) string {
 		if head := m.head(); head.Fork != m.fork() || head.Carrying || head.Cursor != uint64(len(m.postedIn)) {
 			return "the chain is at " + describeBlock(head)
 		}
-		if pay := w.owedPayment(); pay != nil {
+		if pay := w.owedPayment(excused); pay != nil {
 			return fmt.Sprintf("%s payment %s, which was in %d batches, could enter a batch", pay.Kind(), short(pay.id), len(pay.places))
 		}
 		return ""
-	})
+	}
+	for lacking(nil) != "" {
+		if w.now > limit {
+			if lacks := lacking(func(pay *payment) bool { return w.mayAwaitOrphans(pay, limit) }); lacks != "" {
+				w.fail(checkSettlement, "%s\n%s", lacks, w.describeNodes())
+			}
+		}
+		w.runFor(250 * time.Millisecond)
+	}
 	goal := m.head()
 	w.await("every node catches up", func() string {
 		if fork != m.fork() {
@@ -60,19 +69,19 @@ func (w *world) demandSettlement() {
 // await runs until nothing is lacking.
 func (w *world) await(check string, lacking func() string) {
 	for end := w.now.Add(settlementLimit); lacking() != ""; w.runFor(250 * time.Millisecond) {
-		if w.now > end && !w.mayAwaitOrphans(end) {
+		if w.now > end {
 			w.fail(check, "%s\n%s", lacking(), w.describeNodes())
 		}
 	}
 }
 
 // mayAwaitOrphans reports that a payment's wait for orphans which are missing, or for an old set's reports, may have run past a limit.
-func (w *world) mayAwaitOrphans(limit chain.Time) bool {
-	pay, tip := w.owedPayment(), w.model.batch(w.model.head().Tip.ID)
-	if pay != nil && tip.lacksOrphans {
-		return w.now < limit.Add(documentedHoleWait)
+func (w *world) mayAwaitOrphans(pay *payment, limit chain.Time) bool {
+	tip := w.model.batch(w.model.head().Tip.ID)
+	if w.isBehindAHole(pay, tip) && w.now < limit.Add(documentedHoleWait) {
+		return true
 	}
-	if pay == nil || pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
+	if pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
 		return false
 	}
 	reset := w.model.current().opened
@@ -80,12 +89,12 @@ func (w *world) mayAwaitOrphans(limit chain.Time) bool {
 	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds() && w.now < reset.Add(documentedHoleWait+commitLimit)
 }
 
-// owedPayment finds one that could enter the next batch, and that the cluster owes.
-func (w *world) owedPayment() *payment {
+// owedPayment finds one that could enter the next batch, and that the cluster owes. excused may be nil.
+func (w *world) owedPayment(excused func(*payment) bool) *payment {
 	tip := w.model.batch(w.model.head().Tip.ID)
 	for _, pay := range w.wallets.payments {
 		if w.mayEnter(pay, tip) && !pay.ExpiredAt(w.now.Add(time.Minute)) && w.model.owes(pay) && !w.awaitsItsMoney(pay, tip) &&
-			!w.wasLeftOut(pay, tip) && !w.isBehindARevokedOne(pay, tip) {
+			!w.wasLeftOut(pay, tip) && !w.isBehindARevokedOne(pay, tip) && (excused == nil || !excused(pay)) {
 			return pay
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -39,9 +40,20 @@ func cutAllPower(w *world, g *anchorGroup) {
 }
 
 func (w *world) awaitNoticeAt(nodes []*node) {
-	w.within(commitLimit, "they have saved a notice", func() bool {
-		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.process.replica.Poll.Holding().Noted <= w.model.checkpoint().Height })
+	w.within(commitLimit, "they have saved a notice, or a commit in its place", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool {
+			held := n.process.replica.Poll.Holding()
+			return max(held.Noted, held.Kept) <= w.model.checkpoint().Height
+		})
 	})
+}
+
+// byNotices has every block wait for its notice.
+func byNotices(shape func(*plan)) func(*plan) {
+	return func(p *plan) {
+		shape(p)
+		p.protocol = release.KeptCommits - 1
+	}
 }
 
 func withDeclaredSigners(validators int) func(*plan) {
@@ -68,18 +80,20 @@ func TestSignersOnDeclaredVolumesSpareAPowerCutItsReset(t *testing.T) {
 
 func TestANoticeThatIsOutAtAPowerCutWaitsForNoSlowReader(t *testing.T) {
 	t.Parallel()
-	playWithGroup(t, 6, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
-		w.awaitNoticeAt(w.nodes)
-		cutAllPower(w, g)
-		w.within(10*time.Second, "the roll call ends", g.signs)
-		was := w.model.checkpoint()
-		w.within(2*time.Second, "a block is final after the roll call", func() bool { return w.model.checkpoint() != was })
-	})
+	for _, shape := range []func(*plan){withDeclaredSigners(7), byNotices(withDeclaredSigners(7))} {
+		playWithGroup(t, 6, 3, shape, func(w *world, g *anchorGroup) {
+			w.awaitNoticeAt(w.nodes)
+			cutAllPower(w, g)
+			w.within(10*time.Second, "the roll call ends", g.signs)
+			was := w.model.checkpoint()
+			w.within(2*time.Second, "a block is final after the roll call", func() bool { return w.model.checkpoint() != was })
+		})
+	}
 }
 
 func TestOpenANoticeThatOnlySlowReadersHoldCostsARollCallAnotherRound(t *testing.T) {
 	t.Parallel()
-	playWithGroup(t, 1, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
+	playWithGroup(t, 1, 3, byNotices(withDeclaredSigners(7)), func(w *world, g *anchorGroup) {
 		w.nodes[1].kill()
 		w.finalizeBlock()
 		w.awaitNoticeAt(w.nodes[2:])

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Rules bool `toml:"rules,omitempty"`
 	// Money adds deposits, withdrawals and claims. It implies Group.
 	Money bool `toml:"money,omitempty"`
+	// Outages take up to three-fifths of the nodes away for so long that the anchor suspends them. It implies Group.
+	Outages bool `toml:"outages,omitempty"`
 	// Tree adds up to 30 followers, and has nodes lie to them.
 	Tree bool `toml:"tree,omitempty"`
 	// Signers keep the honest nodes' keys, on machines with faults of their own.
@@ -70,7 +73,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result { return SavedPlan{Options: o}.Replay(0) }
 
-func (o Options) hasGroup() bool { return o.Group || o.Rules || o.Money }
+func (o Options) hasGroup() bool { return o.Group || o.Rules || o.Money || o.Outages }
 
 func (o Options) drawPlan() plan {
 	p := drawPlan(o.Seed, o.Validators)
@@ -91,6 +94,9 @@ func (o Options) drawPlan() plan {
 	}
 	if o.hasGroup() {
 		p = withGroup(p)
+	}
+	if o.Outages {
+		p = withOutages(p)
 	}
 	if o.Tree {
 		p = withTree(p)
@@ -139,6 +145,9 @@ func (w *world) playStages(o Options, variation uint64) {
 	if o.hasGroup() {
 		w.demandWholeGroup()
 	}
+	if o.Outages {
+		w.changeRules(chain.Settings{"suspend_after": chain.MinSuspendAfter.String()})
+	}
 	if o.Money {
 		w.switchEscrowOn(pick[uint64](w.dice, openingBalance, 1<<40))
 		w.untilHealed(w.keepMovingMoney())
@@ -162,6 +171,7 @@ func (w *world) playStages(o Options, variation uint64) {
 		crowd.demandRecovery()
 	}
 	w.demandSettlement()
+	w.demandReturns()
 	w.stopLiars()
 	w.demandNormalWaits()
 	w.awaitLedgerRules()

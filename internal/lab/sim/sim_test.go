@@ -90,6 +90,10 @@ func TestSeeds(t *testing.T) {
 			"movements made first after a reset", "new leader", "skipped to a summary", "snapshot installed",
 		})
 	})
+	t.Run("outages", func(t *testing.T) {
+		needsFaultsTag(t)
+		sweep(t, Options{Seed: 1, Outages: true}, *seedCount/50, []string{"suspended", "suspension ended", "rescue"})
+	})
 	t.Run("tree", func(t *testing.T) {
 		expected := []string{"three levels of followers"}
 		for _, name := range treeLieNames {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -81,28 +80,20 @@ var silentSite = strike{5 * time.Second, 3800 * time.Millisecond, func(c *crowd,
 	}
 }}
 
-// This case misses the limit with the turns that protocol 7 draws.
-const slowSiteSeed, slowSiteRate = 8, 900
-
 func TestASilentSiteKeepsNoPaymentWaitingLong(t *testing.T) {
 	t.Parallel()
-	strikeComingProposers(t, silentSite, func(p *plan, rate int) {
-		if struckChain(p, rate); p.seed == slowSiteSeed && rate == slowSiteRate {
-			p.protocol = release.Yielding - 1
-		}
-	})
+	strikeComingProposers(t, silentSite, struckChain)
 }
 
-func TestOpenASilentSiteCanHoldPaymentsForAlmostFourSeconds(t *testing.T) {
+func TestASilentSiteWithTheWorstTurnsKeepsNoPaymentWaitingLong(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
-	var wrong error
-	once(t, slowSiteSeed, func(p *plan) { struckChain(p, slowSiteRate) }, func(w *world) {
-		if worst := silentSite.worstWait(w, slowSiteRate); worst > silentSite.limit {
-			wrong = fmt.Errorf("the worst p99 is %s", describeWait(worst))
-		}
+	const seed, rate = 8, 900
+	once(t, seed, func(p *plan) { struckChain(p, rate) }, func(w *world) {
+		worst := silentSite.worstWait(w, rate)
+		t.Logf("the worst p99 is %s", describeWait(worst))
+		w.expect(worst <= silentSite.limit, "the worst p99 is %s", describeWait(worst))
 	})
-	openbug.Expect(t, wrong)
 }
 
 func TestTheTurnsOfSlowValidatorsCostNoTimeAndComeBack(t *testing.T) {

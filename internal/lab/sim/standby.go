@@ -37,7 +37,7 @@ func (n *node) takeSeat() {
 		}
 		if !last.standsBy() { // even links whose loss nobody has noticed, or they would end under another key than they began
 			for _, peer := range n.w.nodes {
-				peer.process.closeLink(last)
+				peer.process.closeLink(last, false)
 			}
 		}
 		last.standBy()
@@ -83,8 +83,8 @@ func (p *process) takeOver(lease *signer.Lease) {
 	p.w.note("a standby took over", p)
 	p.signer.handOver = false
 	for _, peer := range p.w.nodes {
-		peer.process.closeLink(p.node)
-		p.closeLink(peer)
+		peer.process.closeLink(p.node, false)
+		p.closeLink(peer, false)
 	}
 	p.takeSeat()
 	p.wanted, p.lease, p.challenge, p.hasHead = nil, lease, p.w.dice.hash(), false

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -176,7 +177,9 @@ func TestAStandbyRecoversIfItsSignerHasLostTheRecord(t *testing.T) {
 
 func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ lags, signerRestarts bool }{"level": {}, "behind": {lags: true}, "unknown": {signerRestarts: true}} {
+	for name, c := range map[string]struct{ lags, signerRestarts, signerReboots bool }{
+		"level": {}, "behind": {lags: true}, "unknown": {signerRestarts: true}, "in doubt": {lags: true, signerReboots: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 4, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = false, 0 }, func(w *world, g *anchorGroup) {
 				restartAnchor := func() {
@@ -194,6 +197,9 @@ func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testi
 				active.cutPower()
 				if c.signerRestarts {
 					active.signer.kill()
+				}
+				if c.signerReboots {
+					active.signer.cutPower()
 				}
 				w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
 				restartAnchor()
@@ -229,4 +235,35 @@ func TestAStandbyLeavesTheLeaseAloneWhileTheAnchorIsDown(t *testing.T) {
 		w.commitBlocks(3)
 		w.expect(standby.standsBy() && w.model.fork() == 0, "it took over, or there was a reset")
 	})
+}
+
+// leaveGroup has the active node answer the roll call of a second group, which may lack whatever the first makes final from then on.
+// It returns any word that the standby then gives the first.
+func leaveGroup(w *world, g *anchorGroup, signerRestarts bool) (wrong error) {
+	active, standby := w.pairOfFirst()
+	w.finalizeBlock()
+	key, later := active.id, anchor.NameRoll(w.chainID, w.anchor.key, anchor.RollNumber(g.leader().life.View().Roll())+1, 0)
+	w.untilHealed(set(&active.cutFromAnchor, true))
+	g.checks.mayCall = true
+	active.process.input(func() { active.process.replica.Poll.Prepare(later) })
+	w.runFor(time.Second)
+	if active.cutPower(); signerRestarts {
+		active.signer.kill()
+	}
+	w.within(commitLimit, "it takes over", func() bool { return standby.process.replica.Poll.Self == key })
+	w.within(commitLimit, "the group holds another roll call", func() bool {
+		if held := standby.process.replica.Poll.Holding(); anchor.RollOutranks(later, held.Roll) && max(held.Saved, uint64(held.Noted), uint64(held.Kept)) > 0 {
+			wrong = fmt.Errorf("the standby acknowledges block %d to the first group", held.Kept)
+		}
+		return wrong != nil || anchor.RollOutranks(g.leader().life.View().Roll(), later)
+	})
+	w.finalizeBlock()
+	return wrong
+}
+
+func TestAStandbyAcknowledgesNothingForAGroupThatItsKeyHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, signerRestarts := range []bool{false, true} {
+		playWithGroup(t, 2, 3, withStandby(4), func(w *world, g *anchorGroup) { w.must(leaveGroup(w, g, signerRestarts)) })
+	}
 }

@@ -43,6 +43,8 @@ type world struct {
 	chooser chooser
 	// undos end the faults that are in force.
 	undos []func()
+	// outageEnds is when another long outage may begin.
+	outageEnds chain.Time
 }
 
 func (w *world) populate() {

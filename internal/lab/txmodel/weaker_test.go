@@ -19,8 +19,8 @@ var weakenLedger = flag.Bool("weaken-ledger", false, "build the ledger without e
 var weakerLedgers = map[string]struct{ kind, file, rule, weaker string }{
 	"no stamp":                          {"dates", "judgeorder.go", "if j.envelope.Made {\n\t\treturn 1", "if true {\n\t\treturn 1"},
 	"no stamp for a cancel":             {"dates", "judgeorder.go", "if j.envelope.Made {\n\t\treturn 1", "if j.envelope.Made || j.step.Cancel {\n\t\treturn 1"},
-	"a stamp counts only from since":    {"dates", "judgeorder.go", "since+1-min(since, stampSeconds)", "since"},
-	"a stamp counts beyond a day":       {"dates", "judgeorder.go", "since+1-min(since, stampSeconds)", "0"},
+	"a stamp counts only from since":    {"dates", "judgeorder.go", "since+1-min(since, tx.StampLife)", "since"},
+	"a stamp counts beyond a day":       {"dates", "judgeorder.go", "since+1-min(since, tx.StampLife)", "0"},
 	"a cancel's stamp says voided":      {"dates", "judgeorder.go", "j.t.Since(), chain.OrderPaid)", "j.t.Since(), outcome)"},
 	"a stamp is not counted":            {"dates", "judgeorder.go", "return 2", "return 1"},
 	"a dated order heeds no record":     {"dates", "judgeorder.go", "j.read(&j.payer, tx.KindOrder, undated) != nil", "false"},

@@ -69,7 +69,7 @@ type AnchorLink struct {
 // StorageConfig is the [storage] table.
 type StorageConfig struct {
 	Accounts      string            `toml:"accounts" comment:"The opening balances, read when there is no snapshot. Relative to this folder; homes may share one."`
-	SnapshotEvery int64             `toml:"snapshot_every" comment:"Batches between snapshots. Nodes that agree on it can share a joiner's download."`
+	SnapshotEvery int64             `toml:"snapshot_every" comment:"Seconds between snapshots, or batches where those are slower. Nodes that agree on it can share a joiner's download."`
 	Retain        tomlfile.Size     `toml:"retain" comment:"How much anchored history to keep for receipts, beyond what joiners need."`
 	RetainFor     tomlfile.Duration `toml:"retain_for" comment:"Also keep all history this recent, such as '36h' or '3d'. Memory grows with it, so use an archive for longer."`
 }

@@ -51,11 +51,18 @@ func (s *server) getBody(c *call) error {
 	if err := c.pathValue("id", &id); err != nil {
 		return err
 	}
+	attached, err := c.choice("attached", "true", "false")
+	if err != nil {
+		return err
+	}
 	var batch *chain.Batch
 	if err := c.work(func() (err error) { batch, err = s.batch(id); return err }); err != nil {
 		return err
 	}
-	return c.send("application/octet-stream", batch.Content())
+	if attached == "true" { // only on request, since released readers refuse an answer that is longer than the body
+		return c.send("application/octet-stream", batch.Content())
+	}
+	return c.send("application/octet-stream", batch.Body)
 }
 
 func (s *server) batch(id chain.Hash) (*chain.Batch, error) {

@@ -25,24 +25,35 @@ type Concerns struct {
 }
 
 const (
-	validatorAbsent = "validator_absent"
-	anchorUnheard   = "anchor_unheard"
-	noLeader        = "no_leader"
-	memberAbsent    = "member_absent"
-	memberWarns     = "member_warns"
+	validatorAbsent    = "validator_absent"
+	validatorSuspended = "validator_suspended"
+	anchorUnheard      = "anchor_unheard"
+	noLeader           = "no_leader"
+	memberAbsent       = "member_absent"
+	memberWarns        = "member_warns"
 )
 
 const scrapePatience = 200 * time.Millisecond
 
 // ConcernCodes lists every code that a concern can have.
 func ConcernCodes() []string {
-	return []string{validatorAbsent, anchorUnheard, noLeader, memberAbsent, memberWarns}
+	return []string{validatorAbsent, validatorSuspended, anchorUnheard, noLeader, memberAbsent, memberWarns}
 }
 
 // ConcernsOf is the one judgement of them, which `kestrel status`, the live page and the alerts go by.
 // The group is nil if the anchor did not answer.
 func ConcernsOf(o *Overview, set *Validators, group *api.AnchorGroup) []Concern {
-	return slices.Concat(anchorConcerns(group), absentValidators(o, set))
+	return slices.Concat(anchorConcerns(group), absentValidators(o, set), suspendedValidators(o, set))
+}
+
+func suspendedValidators(o *Overview, set *Validators) (found []Concern) {
+	for _, c := range set.Candidates {
+		if o.Ready && c.Suspended != "" && c.Key != o.Node {
+			key := fmt.Sprintf("%.12s", c.Key)
+			found = append(found, Concern{validatorSuspended, key, fmt.Sprintf("Validator %s, with a stake of %d, is suspended, since %s.", key, c.Stake, c.Suspended.Meaning())})
+		}
+	}
+	return found
 }
 
 // absentValidators is silent while the node sees no quorum. That has a warning, and its own links may be at fault.
@@ -51,7 +62,7 @@ func absentValidators(o *Overview, set *Validators) (found []Concern) {
 		return nil
 	}
 	for _, v := range set.Validators {
-		if !v.Voting && !v.OutOfSight && v.Key != o.Node {
+		if !v.Voting && !v.OutOfSight && !v.Keyless && v.Key != o.Node {
 			key := fmt.Sprintf("%.12s", v.Key)
 			found = append(found, Concern{validatorAbsent, key, fmt.Sprintf("Validator %s, with a stake of %d, is not voting.", key, v.Stake)})
 		}

@@ -64,7 +64,7 @@ func unrefused(lot ledger.Lot, refusals []error) ledger.Lot {
 
 // admit takes payments whose signatures are good.
 func (s *server) admit(now chain.Time, lot ledger.Lot) []history.Answer {
-	admission := s.History.StartAdmission(lot)
+	admission := s.History.StartAdmission(now, lot)
 	s.checkPayments(lot, s.Pool.BatchTime(now), admission.Refusals)
 	if slices.Contains(admission.Refusals, nil) {
 		s.Pool.SubmitLot(now, lot, admission.Refusals)

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -19,6 +21,9 @@ const (
 type wish struct {
 	status  chain.Status
 	timeout time.Duration
+	// proof asks for the receipt's proof too, with up to so many headers.
+	proof   bool
+	headers int
 }
 
 func (c *call) wish() (wish, error) {
@@ -26,8 +31,10 @@ func (c *call) wish() (wish, error) {
 	if err != nil {
 		return wish{}, err
 	}
-	timeout, err := parseTimeout(c.query("timeout"))
-	return wish{chain.Status(status), timeout}, err
+	timeout, badTimeout := parseTimeout(c.query("timeout"))
+	proof, badProof := c.flag("proof")
+	headers, badHeaders := c.count("headers", math.MaxInt, maxPage)
+	return wish{chain.Status(status), timeout, proof, headers}, cmp.Or(badTimeout, badProof, badHeaders)
 }
 
 // parseTimeout takes a duration such as 10s, or a number of seconds.

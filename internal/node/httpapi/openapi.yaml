@@ -112,10 +112,10 @@ paths:
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
-          description: The payment and its receipt.
+          description: The payment, its receipt, and when it passed this node.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/AccountPayment"}
+              schema: {$ref: "#/components/schemas/Details"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/transactions:
     post:
@@ -124,7 +124,11 @@ paths:
       description: |
         It answers as /v1/payments does. A transaction that the ledger would not take gets 422 `refused`, with the ledger's `refusal`.
         Until protocol 8 is on, the whole call gets 422 `not_switched_on`.
-      parameters: [{$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Timeout"}]
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/WithProof"
+        - $ref: "#/components/parameters/Headers"
       requestBody:
         required: true
         content:
@@ -157,6 +161,8 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/WithProof"
+        - $ref: "#/components/parameters/Headers"
       responses:
         "200":
           description: The receipt.
@@ -269,6 +275,10 @@ paths:
         - $ref: "#/components/parameters/Address"
         - {name: orders, in: query, description: "The keys of up to 100 lasting orders, such as `12-3456`, with commas.", schema: {type: string}}
         - {name: grants, in: query, description: The same for the orders that made some grants., schema: {type: string}}
+        - {name: dated, in: query, description: "The key of a dated order, whose date is `since`.", schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - $ref: "#/components/parameters/Since"
+        - {name: stamp, in: query, description: The undated key of an ID that may be taken., schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - $ref: "#/components/parameters/Headers"
       responses:
         "200":
           description: The records.
@@ -748,6 +758,7 @@ paths:
                         key: {$ref: "#/components/schemas/Hex32"}
                         stake: {type: integer, format: int64}
                         linked: {type: boolean}
+                        keyless: {type: boolean, description: "It stands for the suspended validators, with a quarter of their stake, and never votes. The set's hash covers it."}
                         out_of_sight: {type: boolean, description: "It is hidden and this node is a sentry or a reserve, so it may be voting though voting is false."}
                         free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
@@ -763,6 +774,8 @@ paths:
                         stake: {type: integer, format: int64}
                         seated: {type: boolean}
                         able: {type: boolean, description: "This node hears it, and it could vote."}
+                        suspended: {type: string, description: "Why the key is suspended, if it is: silent, unable or lost."}
+                        suspended_since: {type: integer, format: int64, description: "When the anchor listed it, in Unix milliseconds."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:
@@ -810,11 +823,13 @@ paths:
   /v1/batches/{id}/body:
     get:
       operationId: getBody
-      summary: The bytes that a batch's body_hash is the SHA-256 of, and then its transactions
-      parameters: [{$ref: "#/components/parameters/ID"}]
+      summary: The bytes that a batch's body_hash is the SHA-256 of
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: attached, in: query, description: "With true, each of its transactions follows, after its length as a varint.", schema: {type: boolean, default: false}}
       responses:
         "200":
-          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too. Each transaction follows, after its length as a varint.
+          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/outlines/{after}:
@@ -989,6 +1004,7 @@ components:
     apiKey: {type: http, scheme: bearer, description: "A key from the node's operator gives a caller its own share. A node that needs one answers 401 `unauthorized`."}
   parameters:
     Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
+    WithProof: {name: proof, in: query, description: Adds the proof to the receipt of one transaction that is committed or final., schema: {type: boolean, default: false}}
     Rows: {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
     Since: {name: since, in: query, description: "The orders' own date, in Unix seconds.", schema: {type: integer, format: int64, default: 0}}
     Failed:
@@ -1152,6 +1168,7 @@ components:
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
         transaction: {allOf: [{$ref: "#/components/schemas/Hex32"}], description: "In a lookup by ID of a transfer or a posting: the transaction that made it."}
+        proof: {$ref: "#/components/schemas/Proof"}
         failed_before: {type: boolean, description: "In a lookup by ID, with insufficient_funds: it had failed before a reset, so the replay made it fail again whatever the balance."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     LedgerChange:
@@ -1178,6 +1195,25 @@ components:
         movements: {type: integer, format: int64}
         hash: {$ref: "#/components/schemas/Hex32"}
         total: {$ref: "#/components/schemas/Decimal"}
+    Details:
+      type: object
+      required: [kind, payment, receipt]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        payment: {$ref: "#/components/schemas/Payment"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        whole_reference: {$ref: "#/components/schemas/Hex32"}
+        timing:
+          type: object
+          description: Unix milliseconds by this node's clock, for a payment in a recent block.
+          required: [committed]
+          properties:
+            received: {type: integer, description: Only if a client posted it to this node.}
+            committed: {type: integer}
+            final: {type: integer}
+            round: {type: integer, description: The round that committed its block. The first is 0.}
+            proposer: {$ref: "#/components/schemas/Hex32"}
     AccountPayment:
       type: object
       required: [kind, payment, receipt]
@@ -1210,6 +1246,7 @@ components:
       type: object
       required: [posting, receipt]
       properties:
+        entry: {$ref: "#/components/schemas/Payment"}
         posting: {$ref: "#/components/schemas/Posting"}
         receipt: {$ref: "#/components/schemas/Receipt"}
     Records:
@@ -1265,6 +1302,12 @@ components:
                     items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
         batch: {$ref: "#/components/schemas/BatchHeader"}
         anchored: {$ref: "#/components/schemas/AnchorEntry"}
+        decided: {$ref: "#/components/schemas/Proof"}
+        table: {$ref: "#/components/schemas/OrderProof"}
+        stamp:
+          type: object
+          required: [second, table]
+          properties: {second: {type: integer, format: int64}, table: {$ref: "#/components/schemas/OrderProof"}}
     TrieSum: {type: object, required: [hash, bytes], properties: {hash: {$ref: "#/components/schemas/Hex32"}, bytes: {type: integer, format: int64}}}
     OrderKey: {type: object, required: [series, number], properties: {series: {type: integer}, number: {type: integer, format: int64}}}
     Keyholders:
@@ -1530,6 +1573,10 @@ components:
         reincluding: {type: boolean, description: "Payments that a reset revoked are still being read, or are ready to enter a batch."}
         still_needed: {type: boolean, description: "The node has left the set, and must not stop yet."}
         lost_seat: {type: string, enum: [unseated, removed], description: "Why the node's key has no seat in the coming set, if it did not leave by itself."}
+        suspended: {type: string, description: "Why the node's key is suspended, as at /v1/validators."}
+        suspended_since: {type: integer, format: int64}
+        suspended_validators: {type: integer, description: How many validators the present set leaves out.}
+        keyless_stake: {type: integer, format: int64, description: The part of total_stake that stands for them.}
         may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}
         fork: {type: integer}
         height: {type: integer, description: The newest block announced to clients.}

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"errors"
-	"math"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -30,10 +29,6 @@ type orderWatch struct {
 }
 
 func (w *orderWatch) send(c *call) error {
-	headers, err := c.count("headers", math.MaxInt, maxPage)
-	if err != nil {
-		return err
-	}
 	deadline := time.Now().Add(w.wish.timeout)
 	// A reset can come between the outcome and its proof, and the wait then goes on.
 	return w.whenSteady(c, func() error {
@@ -45,7 +40,7 @@ func (w *orderWatch) send(c *call) error {
 		if w.noPlain && w.report.Outcome == chain.OrderOpen {
 			return api.Refuse(api.CodeKeyConverted, "the order is open, but %s; use a wallet that signs those", ledger.NoPlain)
 		}
-		if err := w.attachEvidence(c, headers); err != nil {
+		if err := w.attachEvidence(c, w.wish.headers); err != nil {
 			return err
 		}
 		return c.answer(func() (any, error) { return w.report, nil })

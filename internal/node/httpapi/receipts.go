@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -42,7 +44,27 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	if transaction, made := history.TransactionOf(&record.Payment); made {
 		body = fmt.Appendf(body[:len(body)-1], `,"transaction":"%s"}`, transaction)
 	}
+	if wish.proof && record.Receipt.Status.Paid() {
+		proof, err := s.encodeProof(c, id, wish.headers)
+		if err != nil {
+			return about("payment", id, err)
+		}
+		body = fmt.Appendf(body[:len(body)-1], `,"proof":%s}`, proof)
+	}
 	return c.send(jsonType, append(body, '\n'))
+}
+
+func (s *server) encodeProof(c *call, id chain.Hash, headers int) (text []byte, err error) {
+	c.lane = s.proofs
+	err = s.whenSteady(c, func() error {
+		p, err := s.proveAnywhere(c, id, headers)
+		if err != nil {
+			return err
+		}
+		text, err = json.Marshal(p)
+		return cmp.Or(err, c.checkSteady())
+	})
+	return text, err
 }
 
 // A receiptWatch is an inquiry for one receipt.
@@ -127,7 +149,8 @@ func (s *server) getDetails(c *call) error {
 		return c.answer(func() (any, error) {
 			record, err := s.past.Watch(id).Record()
 			s.addReason(&record)
-			return api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}, about("payment", id, err)
+			payment := api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}
+			return api.Details{AccountPayment: payment, Timing: s.History.Timing(&record.Receipt)}, about("payment", id, err)
 		})
 	})
 }

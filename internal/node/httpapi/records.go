@@ -14,7 +14,7 @@ import (
 	"harbor.example/kestrel/tx/trie"
 )
 
-// getRecords proves an account's settings, and the orders and the grants that the call names.
+// getRecords proves an account's settings, and the orders and the grants that the call names. That is all that a wallet must know to sign.
 func (s *server) getRecords(c *call) error {
 	orders, err := c.recordKeys("orders", tx.KindOrder)
 	if err != nil {
@@ -24,12 +24,16 @@ func (s *server) getRecords(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.sendRecords(c, append(orders, grants...))
+	asked, err := c.tableWish()
+	if err != nil {
+		return err
+	}
+	return s.sendRecords(c, append(orders, grants...), asked)
 }
 
 // getGrants proves all of an account's grants and holds, and so all the money that it has besides its balance.
 func (s *server) getGrants(c *call) error {
-	return s.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}})
+	return s.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}}, tableWish{})
 }
 
 func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err error) {
@@ -41,7 +45,7 @@ func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err er
 		switch {
 		case err != nil:
 			return nil, err
-		case key.Number == 0:
+		case key.Number == 0 && !key.InSeries(): // an old payroll is imported under the key of its stop
 			return nil, api.Refuse(api.CodeBadRequest, "%s has %s, and no order has the number 0", name, text)
 		case len(queries) == api.MaxRecordKeys:
 			return nil, api.Refuse(api.CodeTooLarge, "%s may have at most %d keys", name, api.MaxRecordKeys)
@@ -51,7 +55,7 @@ func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err er
 	return queries, nil
 }
 
-func (s *server) sendRecords(c *call, queries []tx.Query) error {
+func (s *server) sendRecords(c *call, queries []tx.Query, asked tableWish) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
@@ -69,7 +73,11 @@ func (s *server) sendRecords(c *call, queries []tx.Query) error {
 		case err != nil:
 			return err
 		}
-		entry, err := s.entryFor(c, final.Block.Height)
+		answer := receiptproof.Records{Proof: final.Records, Batch: final.Batch}
+		err := s.attachTable(c, &answer, address, asked)
+		if err == nil {
+			answer.Anchored, err = s.entryFor(c, final.Block.Height)
+		}
 		if err != nil {
 			return err
 		}
@@ -78,8 +86,8 @@ func (s *server) sendRecords(c *call, queries []tx.Query) error {
 			if err != nil {
 				return nil, err
 			}
-			listed, err := listRecords(view, queries)
-			return receiptproof.Records{Records: listed, Proof: final.Records, Batch: final.Batch, Anchored: entry}, err
+			answer.Records, err = listRecords(view, queries)
+			return answer, err
 		})
 	})
 }

@@ -16,7 +16,7 @@ func (s *server) postAll(c *call, form bodyForm) error {
 		return err
 	}
 	p, err := s.takePost(c, form, func(p *post) error {
-		if wish.status != "" && !p.single {
+		if (wish.status != "" || wish.proof) && !p.single {
 			return api.Refuse(api.CodeBadRequest, "only a post of one %s, as a JSON object, can wait for its receipt", form.name)
 		}
 		return nil
@@ -28,7 +28,7 @@ func (s *server) postAll(c *call, form bodyForm) error {
 	if len(p.outcomes) > 0 && !slices.ContainsFunc(p.outcomes, lasting) {
 		return p.outcomes[0].Error
 	}
-	if wish.status != "" && p.outcomes[0].Error == nil && !p.outcomes[0].Status.Settled() {
+	if p.single && p.outcomes[0].Error == nil && (wish.proof || wish.status != "" && !p.outcomes[0].Status.Settled()) {
 		c.lane = s.lookups
 		return s.sendReceipt(c, p.outcomes[0].ID, wish)
 	}

@@ -120,13 +120,18 @@ func (s *server) getTransactionProof(c *call) error {
 		if !p.Payment.IsLead() {
 			return nil, api.Refuse(api.CodeNotFound, "%s is no transaction; ask /v1/payments/%[1]s", id)
 		}
-		bytes, err := s.Store.Transaction(p.Batches[0].ID(), int(p.Inclusion.Index))
-		bytes, err = archive.OrArchived(s.past.Past, bytes, err, func() ([]byte, error) { return s.past.Past.Transaction(id) })
-		if errors.Is(err, store.ErrNotFound) {
-			return nil, history.ErrBusy // its batch has just been pruned
-		}
-		return receiptproof.Transaction{Proof: *p, Bytes: bytes}, err
+		return s.withBytes(id, p)
 	})
+}
+
+// withBytes adds a transaction's bytes to the proof of its lead.
+func (s *server) withBytes(id chain.Hash, p *receiptproof.Proof) (*receiptproof.Transaction, error) {
+	bytes, err := s.Store.Transaction(p.Batches[0].ID(), int(p.Inclusion.Index))
+	bytes, err = archive.OrArchived(s.past.Past, bytes, err, func() ([]byte, error) { return s.past.Past.Transaction(id) })
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, history.ErrBusy // its batch has just been pruned
+	}
+	return &receiptproof.Transaction{Proof: *p, Bytes: bytes}, err
 }
 
 func (s *server) getPostings(c *call) error {
@@ -151,7 +156,7 @@ func postingsIn(rows []api.AccountPayment) []api.AccountPosting {
 	postings := make([]api.AccountPosting, 0, len(rows))
 	for i := range rows {
 		if posting, ok := tx.ReadPosting(&rows[i].Payment); ok {
-			postings = append(postings, api.AccountPosting{Posting: posting, Receipt: rows[i].Receipt})
+			postings = append(postings, api.AccountPosting{Entry: rows[i].Payment, Posting: posting, Receipt: rows[i].Receipt})
 		}
 	}
 	return postings

@@ -63,7 +63,7 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 	}
 	o.VotingStake = set.VotingStake
 	o.newlyVital = slices.ContainsFunc(set.Validators, func(v Validator) bool {
-		return v.Voting && o.VotingStake+o.UnseenStake-v.Stake < set.Quorum && o.TotalStake-v.Stake >= set.Quorum
+		return v.Voting && o.VotingStake+o.UnseenStake-v.Stake < set.Quorum && o.TotalStake-o.KeylessStake-v.Stake >= set.Quorum
 	})
 	return set
 }

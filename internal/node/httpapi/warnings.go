@@ -227,6 +227,8 @@ func (o *Overview) judgeSeat(v verdict) {
 		"This node's key has stake, and has no seat in the coming set, since larger stakes fill it. Register more, or 0 to leave. To wait in line, %s.", acknowledging)
 	v.warn(news && o.LostSeat == replica.Removed, "removed",
 		"The anchor's operator has removed this node's key for good. To go on as a follower, %s.", acknowledging)
+	v.warn(o.Ready && o.Suspended != "", "suspended",
+		"This node's key is suspended, since %s. It comes back by itself once the node has been able to vote for 30 s.", o.Suspended.Meaning())
 }
 
 // judgePayments is silent while blocks have stopped, since that has a warning of its own and explains the rest.
@@ -251,10 +253,10 @@ func (o *Overview) blockInterval() time.Duration {
 	return time.Duration(o.BlockInterval) * time.Millisecond
 }
 
-// blocksIn returns how many blocks a span holds at most, but never so few that one slow block would matter.
+// blocksIn returns how many blocks a span holds at the present pace, but never so few that one slow block would matter.
 func (o *Overview) blocksIn(span time.Duration) uint64 {
-	const shortestBlock, fewest = 20 * time.Millisecond, 10
-	return max(uint64(span/max(o.blockInterval(), shortestBlock)), fewest)
+	const fewest = 10
+	return max(min(o.Tempo.In(span), uint64(span/max(o.blockInterval(), time.Millisecond))), fewest)
 }
 
 // blockSilence is how long a block may take, with a few failed rounds, before the chain counts as stopped.

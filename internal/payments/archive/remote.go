@@ -67,7 +67,7 @@ func (r *Remote) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.Batc
 // Body implements Source. The header is checked already, so it bounds the body, and a body that fits it bounds the transactions.
 func (r *Remote) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, error) {
 	batch := &chain.Batch{Header: *header, Body: make([]byte, int(header.Count)*chain.EntrySize)}
-	err := r.get(ctx, fmt.Sprintf("/v1/batches/%s/body", header.ID()), func(answer io.Reader) (err error) {
+	err := r.get(ctx, fmt.Sprintf("/v1/batches/%s/body?attached=true", header.ID()), func(answer io.Reader) (err error) {
 		if _, err := io.ReadFull(answer, batch.Body); err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ type Admission struct {
 	Refusals []error
 
 	h       *History
+	began   chain.Time
 	lot     ledger.Lot
 	watches []Watch
 	// answers are zero for the payments that history does not know.
@@ -31,9 +32,9 @@ type Answer struct {
 func (a *Answer) isGiven() bool { return a.Receipt.Status != "" || a.Err != nil }
 
 // StartAdmission looks for the payments that this node knows already.
-func (h *History) StartAdmission(lot ledger.Lot) *Admission {
+func (h *History) StartAdmission(now chain.Time, lot ledger.Lot) *Admission {
 	n := lot.Len()
-	a := &Admission{Refusals: make([]error, n), h: h, lot: lot, watches: make([]Watch, n), answers: make([]Answer, n)}
+	a := &Admission{Refusals: make([]error, n), h: h, began: now, lot: lot, watches: make([]Watch, n), answers: make([]Answer, n)}
 	for i, id := range lot.IDs {
 		a.watches[i] = Watch{h: h, id: id}
 	}
@@ -72,6 +73,7 @@ func (a *Admission) End(room int) []Answer {
 		}
 		if !a.answers[i].isGiven() {
 			fresh[i] = hold(a.lot.IDs[i], &a.lot.Payments[i], false)
+			fresh[i].taken = uint32(a.began)
 		}
 	}
 	// A batch may have brought some meanwhile. None can while the lock is held.
@@ -150,7 +152,7 @@ func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) A
 
 // Admit is a whole Admission of one payment, which submit gives to the pool.
 func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (chain.Receipt, error) {
-	a := h.StartAdmission(ledger.LotOf(p, id))
+	a := h.StartAdmission(h.inbox.now(), ledger.LotOf(p, id))
 	if a.Refusals[0] == nil {
 		a.Refusals[0] = submit()
 	}

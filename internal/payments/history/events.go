@@ -8,8 +8,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// MaxEvents is how many block, final and reset events are kept for streams that resume.
-const MaxEvents = 1 << 14
+// MaxEvents is how many block, final and reset events are kept for streams that resume. A busy chain has that many in about an hour.
+const MaxEvents = 1 << 16
 
 // An Event is one server-sent event. Data is a view.Block, view.Final, view.Reset or chain.Receipt.
 type Event struct {

@@ -14,6 +14,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -57,6 +58,8 @@ type Config struct {
 	Session uint64
 	// Now dates resets and announcements. It may be nil.
 	Now func() chain.Time
+	// Waited is told how long each client's payment took from this node to a block, and to a final one. It may be nil.
+	Waited func(until chain.Status, took time.Duration)
 	// Layout is DefaultLayout if it is zero.
 	Layout Layout
 }
@@ -72,6 +75,7 @@ type History struct {
 
 	inbox     inbox
 	pending   pending
+	timings   timings
 	incidents *incidents
 	lastReach atomic.Pointer[reach]
 
@@ -124,6 +128,7 @@ func Open(cfg Config) (*History, error) {
 	}
 	h.inbox.now, h.inbox.wake = cfg.Now, make(chan struct{}, 1)
 	h.pending = newPending()
+	h.timings.waited, h.timings.batches = cfg.Waited, map[chain.Hash]*timedBatch{}
 	if cfg.Layout == (Layout{}) {
 		cfg.Layout = DefaultLayout
 	}

@@ -90,6 +90,7 @@ func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
 		if err != nil {
 			return err
 		}
+		h.timings.commit(&header, batches, h.inbox.now())
 		h.update(func() {
 			for _, b := range replaced {
 				b.gone = true
@@ -176,7 +177,11 @@ func (h *History) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batc
 	h.index.add(b, e.slots)
 	b.hidden, h.firstHiddenRun = true, min(h.firstHiddenRun, b.run)
 	h.mu.Unlock()
-	h.pending.remove(e.ids) // readers need not wait, since a hidden batch's payments are pending too
+	taken := h.pending.remove(e.ids) // readers need not wait, since a hidden batch's payments are pending too
+	// A node that catches up announces old blocks.
+	if h.state.Ready {
+		h.timings.add(b.ID, taken)
+	}
 	return b, nil
 }
 
@@ -193,6 +198,7 @@ func (h *History) Finalized(header chain.Header) {
 			return err
 		}
 		closed := h.closePending(h.line.block(header.Height))
+		h.timings.finalize(h.line.added(h.line.final, header.Height), h.inbox.now())
 		h.update(func() {
 			h.events.add(event{
 				name: api.EventFinal, data: api.Final{Fork: header.Fork, Height: header.Height, Hash: header.Hash()},

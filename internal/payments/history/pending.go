@@ -34,6 +34,8 @@ type held struct {
 	amount, nonce, expires, reference uint64
 	// closed says that anchored state has ruled it out.
 	closed bool
+	// taken is when, as in a taking.
+	taken uint32
 }
 
 func hold(id chain.Hash, p *chain.Payment, closed bool) *held {
@@ -106,13 +108,15 @@ func (t *pending) put(p *held) {
 	t.count(p, 1)
 }
 
-func (t *pending) delete(id chain.Hash) {
-	if t.openExtra+t.closedExtra > 0 {
-		if p := t.byID.Get(id); p != nil {
-			t.count(p, -1)
-		}
+// delete returns the one that it found, if any.
+func (t *pending) delete(id chain.Hash) *held {
+	hash := t.byID.Hash(id)
+	p := t.byID.GetHashed(hash, id)
+	if p != nil {
+		t.count(p, -1)
+		t.byID.Remove(hash, p)
 	}
-	t.byID.Delete(id)
+	return p
 }
 
 // addClosed remembers a dropped payment, so that its receipt and proof can be asked for by ID.
@@ -134,7 +138,15 @@ func (t *pending) forgetOldest() {
 	}
 }
 
-func (t *pending) remove(ids []chain.Hash) { t.visit(ids, func(i int) { t.delete(ids[i]) }) }
+// remove takes a batch's IDs, and says when those that it had were taken.
+func (t *pending) remove(ids []chain.Hash) (taken []taking) {
+	t.visit(ids, func(i int) {
+		if p := t.delete(ids[i]); p != nil && !p.closed {
+			taken = append(taken, taking{uint32(i), p.taken})
+		}
+	})
+	return taken
+}
 
 func (t *pending) all() []*held {
 	t.mu.Lock()

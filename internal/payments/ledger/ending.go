@@ -9,9 +9,9 @@ import (
 
 // An ending holds the next entry of a replay to the result that it had.
 type ending struct {
-	// recharges lets an entry pay an opening fee again.
-	recharges bool
-	had       chain.Result
+	// An entry may pay an opening fee again for an account from the index oldAccounts on.
+	oldAccounts int
+	had         chain.Result
 	// charged is the fee that it had paid, if it is a transaction.
 	charged uint64
 	// forces lets an entry that had failed fail again though it is covered, and forced says that one has.
@@ -41,12 +41,12 @@ func (n *ending) decide(p *chain.Payment, ifPaid chain.Result, covered bool) (pa
 // may have gone ahead of it, and the fee account may have spent that fee. No deposit opens an exit, or sends a payment.
 func (e *Execution) opensAgain(p *chain.Payment) bool {
 	n := e.ending
-	return n.had == chain.PaidOpening && n.recharges && !n.lapses && e.mayOpenAgain(p.To)
+	return n.had == chain.PaidOpening && !n.lapses && e.mayOpenAgain(p.To)
 }
 
 func (e *Execution) mayOpenAgain(payee chain.Key) bool {
 	account, _, _ := e.state.Account(payee)
-	return account.Nonce == 0 && !payee.IsExit()
+	return account.Nonce == 0 && !payee.IsExit() && e.resolve(e.state.find(&payee), &payee) >= e.ending.oldAccounts
 }
 
 // feeAgain does for a transaction what decide and opensAgain do for a plain payment. It takes the ordinary fee.
@@ -109,11 +109,17 @@ func (s *State) executeReplay(batch *chain.Batch) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	if head.Arrears.IsCensus() {
+		if batch.Len() > chain.ReplayEntries || len(batch.Attached) > 0 {
+			return nil, errors.New("its census holds payments")
+		}
+		return s.takeCensus(head)
+	}
 	if s.find(&head.Fees.Account) == absent {
 		return nil, errors.New("its fee account does not exist")
 	}
 	e := s.Begin(batch.Header.Time)
-	e.paused, e.ending = false, &ending{forces: head.Forced, recharges: true}
+	e.paused, e.ending = false, &ending{forces: head.Forced, oldAccounts: s.oldAccounts(batch.Header.Time)}
 	e.chargeBy(head.Fees)
 	if err := e.check(s, batch, chain.ReplayEntries); err != nil {
 		e.Abandon()

@@ -21,7 +21,7 @@ func (j *judgement) checkCutover() tx.Refusal {
 	switch cutover := j.payer.settings.Cutover(account); {
 	case cutover == tx.Never && !j.step.Migrates():
 		return tx.RefusedMigrate
-	case cutover != tx.Never && j.step.Migrates():
+	case cutover != tx.Never && j.step.Migrate != nil: // an import may come later, from a book that the migration lacked
 		return tx.RefusedNoPast
 	case cutover != j.envelope.Cutover:
 		return tx.RefusedCutover

@@ -49,7 +49,7 @@ func (j *judgement) checkSponsor() tx.Refusal {
 	var account [1]chain.Account
 	found := j.state.find(&who.Account)
 	j.state.accounts.gather([]int{found}, account[:])
-	if !j.seat(&j.sponsor, who, found, account[0]) {
+	if !j.seat(&j.sponsor, who, found, account[0]) || j.sponsor.settings.Cutover(j.sponsor.account) == tx.Never {
 		return tx.RefusedNoSponsor
 	}
 	if refusal := j.authorize(&j.sponsor); refusal != "" {

@@ -5,9 +5,6 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// stampSeconds is how long a record in the table takes an ID. A quiet table forgets nothing, and next month's rent must pay.
-const stampSeconds = 24 * 60 * 60
-
 // tableQueries adds what a table must be asked for the window's i-th payment, which is a transaction's handle.
 func (t *OrderTable) tableQueries(orders, ends []query, i int, signed *tx.Signed, payer uint32, account chain.Account) (_, _ []query) {
 	e, since := signed.Envelope(), signed.Since()
@@ -19,7 +16,7 @@ func (t *OrderTable) tableQueries(orders, ends []query, i int, signed *tx.Signed
 	}
 	if !e.Made {
 		// Nodes differ in what they keep from the floor down, so none of that may count.
-		from := max(since+1-min(since, stampSeconds), t.floor+1)
+		from := max(since+1-min(since, tx.StampLife), t.floor+1)
 		ends = append(ends, newQuery(chain.PackKey(payer, signed.Slot().Order), from, i, stampRecord))
 	}
 	if account.UsedNonces() {

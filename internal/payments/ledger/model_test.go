@@ -199,7 +199,7 @@ func TestTrunkAndBranchFollowTheModel(t *testing.T) {
 
 func TestTransactionsFollowTheModel(t *testing.T) {
 	seen := map[tx.Refusal]int{}
-	seeds := uint64(36)
+	seeds := uint64(54)
 	if slow.HasFaultsTag {
 		seeds = 400
 	}
@@ -223,7 +223,7 @@ func TestTransactionsFollowTheModel(t *testing.T) {
 	}
 	// The rest need a ration, a full ledger, a forged total or a batch's time.
 	if len(seen) < 22 {
-		t.Errorf("only %d verdicts were reached", len(seen))
+		t.Errorf("only %d verdicts were reached: %v", len(seen), seen)
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -79,6 +80,9 @@ type Replayed struct {
 // Each entry ends as it did, or waits. It needs only a payment's sender, payee, expiry and standing, so it knows no kind.
 func (s *State) Replay(chainID chain.Hash, at chain.Time, in *chain.Instalment, orphans []*Orphan) (*Replayed, error) {
 	owed, now := s.Owed(), chain.Moment{Seq: s.at.Seq + 1, Time: at}
+	if in.IsCensus() {
+		return s.makeCensus(chainID, in.Fork, now)
+	}
 	arrears, err := owed.Opened(in)
 	if err == nil {
 		err = checkWindow(&arrears, in, now, orphans)
@@ -115,7 +119,7 @@ func (s *State) Replay(chainID chain.Hash, at chain.Time, in *chain.Instalment, 
 // force, and an entry that had failed pays last if it is covered. whole says that no orphan is missing.
 func (s *State) ReplayPlainly(chainID chain.Hash, at chain.Time, limit int, orphans []*Orphan, whole bool) *Replayed {
 	r := s.beginReplay(chainID, at, min(limit, s.Book().Rules().MaxBatch), 0, orphans)
-	r.plain, r.ending.recharges = true, false
+	r.plain, r.ending.oldAccounts = true, math.MaxInt
 	r.run(whole)
 	r.Change, r.Advances = r.End(at), r.entered > 0
 	return &r.Replayed
@@ -162,7 +166,7 @@ func (s *State) beginReplay(chainID chain.Hash, at chain.Time, limit, first int,
 		Execution: s.Begin(at), chainID: chainID, orphans: orphans, limit: limit,
 		Replayed: Replayed{Body: make([]byte, first*chain.EntrySize, (first+room)*chain.EntrySize), IDs: make([]chain.Hash, first, first+room)},
 	}
-	r.paused, r.ending = false, &ending{recharges: true}
+	r.paused, r.ending = false, &ending{oldAccounts: s.oldAccounts(at)}
 	return r
 }
 

@@ -54,6 +54,8 @@ func (j *judgement) apply() tx.Effect {
 	j.own.touch(uint32(j.payer.index)).nonce += uint32(counted) + flagsStep(j.flags&^j.payer.account.Nonce)
 	if j.envelope.Sponsor != nil {
 		effect.Sponsor = j.post(&j.sponsor)
+		// Its fee raises no count, so only the flag tells a reader that the account's totals don't prove a list whole.
+		j.own.touch(uint32(j.sponsor.index)).nonce += flagsStep((chain.ConvertedFlag | chain.NoPlainFlag) &^ j.sponsor.account.Nonce)
 	}
 	for i := range j.step.Transfers {
 		transfer := &j.step.Transfers[i]

@@ -173,6 +173,25 @@ func TestUndoRestoresFlagsAndRecords(t *testing.T) {
 	}
 }
 
+func TestAnImportEntersAfterTheMigration(t *testing.T) {
+	d := newDesk(t)
+	d.commit(chain.Order{Payer: d.ann.Signer.Public(), ID: "plain"}.Pay(chain.Key{9}, 1, 0, d.second))
+	under := func(id string, cutover uint64, step tx.Step) *tx.Signed {
+		e := d.ann.Envelope(id, d.second)
+		e.Cutover = cutover
+		return d.ann.One(e, step)
+	}
+	imports := func(id string) tx.Step {
+		return tx.Step{Imports: []tx.Import{{Key: chain.Order{Payer: d.ann.Signer.Public(), ID: id}.Key()}}}
+	}
+	migrate, pay := tx.Step{Migrate: &tx.Migrate{Count: 1, Second: d.second}}, tx.Step{Transfers: []tx.Transfer{d.to(d.bob, 1)}}
+	d.want("", under("migrate", tx.Never, migrate))
+	d.want(tx.RefusedNoPast, under("again", d.second, migrate))
+	d.want(tx.RefusedCutover, under("stale", tx.Never, imports("found")))
+	d.want("", under("late", d.second, imports("found")))
+	d.want(tx.RefusedTaken, under("found", d.second, pay))
+}
+
 func TestAVoterRefusesAnyOtherEntries(t *testing.T) {
 	d := newDesk(t)
 	plain := chain.Order{Payer: d.bob.Signer.Public(), ID: "a"}.Pay(chain.Key{9}, 1, 0, d.second)

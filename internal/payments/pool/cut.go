@@ -145,6 +145,12 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 func (c *cut) afford(e *entry) (lacks chain.Reason) {
 	s, saved := e.sender, &c.cuts.saved
 	needs := c.rationFor(&e.Payment, s.unspent())
+	if s.spoiled && needs == "" && !e.IsVoid() {
+		if saved.overdrafts < 1 || !e.precedes(&c.overdrawn) {
+			return chain.ReasonOverdraft
+		}
+		c.ration(s, &saved.overdrafts)
+	}
 	if needs == chain.ReasonOverdraft {
 		earned := s.paid >= ledger.PaidPerOverdraft
 		if !earned && (saved.overdrafts < 1 || !e.precedes(&c.overdrawn)) {
@@ -174,7 +180,7 @@ func (e *entry) precedes(l *line) bool { return e.needySince() <= l.oldest() }
 // ration spends one on a sender that has its turn.
 func (c *cut) ration(s *sender, saved *float64) {
 	*saved--
-	s.rationedAt, s.paid, s.leastBalance = c.now, 0, s.account.Balance
+	s.rationedAt, s.paid, s.leastBalance, s.spoiled = c.now, 0, s.account.Balance, false
 }
 
 // Voided returns the numbers of the runs that hold a payment which has been cancelled since.

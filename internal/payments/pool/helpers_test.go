@@ -70,6 +70,8 @@ func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: r.nonces[key], Balance: balance}, !r.closed[key], chain.BatchRef{}
 }
 
+func (r *rig) Final(key chain.Key) (chain.Account, bool, chain.BatchRef) { return r.Head(key) }
+
 func (r *rig) HeadSize() int                { return 1 + r.opened }
 func (r *rig) HeadRules() chain.LedgerRules { return r.headRules }
 

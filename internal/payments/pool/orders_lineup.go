@@ -19,7 +19,7 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 	if barredThrough, converted := l.conversions[payment.From]; converted && payment.Since() <= barredThrough {
 		return
 	}
-	if l.pool.mayLackRevokedMoney(payment, account.Balance) {
+	if l.pool.mayLackRevokedMoney(payment, account.Balance) || l.pool.awaitsFinalConversion(payment, account) {
 		return
 	}
 	picked := !l.Full() && l.pool.timely(payment, l.at) && l.pool.spend(l.ration, &account.Balance, payment)
@@ -31,6 +31,9 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 	}
 	if converts {
 		l.conversions[payment.From] = payment.Since()
+	}
+	if account.UsedNonces() {
+		account.Nonce |= chain.UsedNoncesFlag
 	}
 	account.Nonce |= chain.ConvertedFlag
 	l.picked, l.extra = append(l.picked, payment), l.extra+payment.Room()-1

@@ -163,7 +163,7 @@ func (p *Pool) settlePayer(s *sender) {
 func (p *Pool) mayEnter(now chain.Time, e *entry, standing ledger.Standing) bool {
 	stop, isRow := stopSlotOf(&e.Payment)
 	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot.Get(stop) == nil) && !p.rivalsOwed(&e.Payment) &&
-		(e.stage == inRun || !p.mayLackRevokedMoney(&e.Payment, e.sender.unspent()))
+		(e.stage == inRun || (!p.mayLackRevokedMoney(&e.Payment, e.sender.unspent()) && !p.awaitsFinalConversion(&e.Payment, e.sender.account)))
 }
 
 func (p *Pool) standingsOf(entries []*entry) []ledger.Standing {

@@ -45,6 +45,8 @@ type Head interface {
 	// HeadSize counts the accounts.
 	HeadSize() int
 	HeadRules() chain.LedgerRules
+	// Final reads the anchored state, which no reset moves back.
+	Final(chain.Key) (account chain.Account, exists bool, at chain.BatchRef)
 }
 
 // A Pool holds waiting payments.

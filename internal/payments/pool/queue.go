@@ -67,6 +67,8 @@ type sender struct {
 	paid uint16
 	// parked says that some of its payments are handed on only when its nonce moves.
 	parked bool
+	// spoiled says that it has left an empty place in a run. Its next payment then needs a ration even if it is covered.
+	spoiled bool
 }
 
 // A sequence is a sender of nonce payments.

@@ -1,12 +1,9 @@
 package pool
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -105,16 +102,4 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonNeedsConversion {
 		t.Errorf("after nonce 0 it says %q", got)
 	}
-}
-
-func TestOpenANewConversionBarsTheOrdersOfAnExpiredOne(t *testing.T) {
-	r := newOrderRig(t, roomy)
-	r.block(r.Pay(4, 1, 5, 0))
-	order := r.PayOrder(r.Order(4, "", "first"), 5)
-	r.pool.reserve(order)
-	var wrong error
-	if conversion := r.Signed(chain.Conversion(order.From, 1, r.Now.Seconds())); slices.Contains(r.pool.linedUp(r.Now, conversion), conversion) {
-		wrong = errors.New("a conversion may end the revoked order")
-	}
-	openbug.Expect(t, wrong)
 }

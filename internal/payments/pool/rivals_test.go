@@ -281,8 +281,8 @@ func TestARivalStandsInForAPaymentInARunWhileItsOwnerHasTheRation(t *testing.T) 
 	r.hand(0, spread...)
 	expect(t, r.cut(0, len(spread)), spread...)
 	standIns := func() (all []chain.Payment) {
-		for _, encoded := range r.StandIns() {
-			for one := range slices.Chunk(encoded, chain.PaymentSize) {
+		for _, encoded := range r.StandIns(3) {
+			for one := range slices.Chunk(encoded.Payments, chain.PaymentSize) {
 				all = append(all, chain.DecodePayment(one))
 			}
 		}

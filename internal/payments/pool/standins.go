@@ -16,25 +16,44 @@ type standIn struct {
 	afforded bool
 }
 
-// StandIns returns the rivals that are to take the place of payments in each run, by its number.
-func (p *Pool) StandIns() map[uint32][]byte {
+// StandIns are the newer rivals of a run's payments, in binary.
+type StandIns struct {
+	// Payments take the places of the older ones. Withheld lack a ration, so those places stay empty.
+	Payments, Withheld []byte
+}
+
+// StandIns returns those of each run, by its number.
+func (p *Pool) StandIns(now chain.Time) map[uint32]StandIns {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	byRun := map[uint32][]byte{}
+	byRun := map[uint32]StandIns{}
 	for i := range p.cuts.standIns {
 		s := &p.cuts.standIns[i]
 		if s.gone {
 			continue
 		}
 		s.afforded = s.afforded || p.affordsStandIn(s.entry)
+		its := byRun[s.in]
 		if s.afforded {
-			byRun[s.in] = s.Append(byRun[s.in])
+			its.Payments = s.Append(its.Payments)
+		} else {
+			its.Withheld = s.Append(its.Withheld)
+			p.noteSpoiled(now, s.entry)
 		}
+		byRun[s.in] = its
 	}
 	return byRun
 }
 
-// affordsStandIn spends the ration that it needs. Past that a batch would skip it and the rest of its sender's, so a client could spoil runs for nothing.
+// noteSpoiled bounds what an empty place wastes, since its sender's later payments are skipped, and it costs no fee.
+func (p *Pool) noteSpoiled(now chain.Time, e *entry) {
+	e.sender.spoiled = true
+	if e.sender.unsent > e.Nonce+leastAhead {
+		p.cuts.risks.waryUntil = now.Add(staysWary)
+	}
+}
+
+// affordsStandIn spends the ration that it needs. Otherwise it would use up what a batch allows its owner's other senders.
 func (p *Pool) affordsStandIn(e *entry) bool {
 	saved := &p.cuts.saved.overdrafts
 	switch p.rationFor(&e.Payment, min(e.sender.unspent()+e.cost, e.sender.account.Balance)) {
@@ -48,6 +67,7 @@ func (p *Pool) affordsStandIn(e *entry) bool {
 		return false
 	}
 	*saved--
+	e.sender.spoiled = false
 	return true
 }
 

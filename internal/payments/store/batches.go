@@ -51,7 +51,8 @@ type batchStore struct {
 	// bySegment lists each segment's batches. Those with no record are under 0.
 	bySegment map[uint32][]chain.Hash
 
-	groups recentGroups
+	groups   recentGroups
+	descents descents
 }
 
 func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes int64) (*batchStore, error) {
@@ -340,6 +341,7 @@ func (s *batchStore) dropAll(files []batchFile) error {
 func (s *batchStore) forget(segment uint32, drop func(chain.Hash) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.descents.forget()
 	listed := s.bySegment[segment]
 	delete(s.bySegment, segment)
 	for _, id := range listed {
@@ -357,7 +359,6 @@ func (s *batchStore) leadsOn(from chain.BatchRef, seq uint64) bool {
 	ids := slices.Collect(maps.Keys(s.byID))
 	s.mu.RUnlock()
 	return from.Seq == seq || slices.ContainsFunc(ids, func(id chain.Hash) bool {
-		_, ok := s.path(from, chain.BatchRef{ID: id, Seq: seq})
-		return ok
+		return s.descends(from, chain.BatchRef{ID: id, Seq: seq})
 	})
 }

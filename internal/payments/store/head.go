@@ -116,7 +116,7 @@ func settled(tip chain.BatchRef) error { return fmt.Errorf("batch %d: %w", tip.S
 func (b *Store) checkOpen(tip chain.BatchRef) error {
 	for {
 		final := b.finalAt()
-		if _, ok := b.batches.path(final, tip); ok {
+		if b.batches.descends(final, tip) {
 			return nil
 		}
 		if final != b.finalAt() {

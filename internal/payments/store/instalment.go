@@ -28,6 +28,12 @@ func (b *Store) AllowReplays(forks chain.Fork) bool {
 // HeadOwed returns the arrears of the head state.
 func (b *Store) HeadOwed() ledger.Owed { return b.head.Load().Owed() }
 
+// HeadCounted returns how many abandoned forks need no census after the head state.
+func (b *Store) HeadCounted() chain.Fork { return b.head.Load().Counted() }
+
+// FinalCounted is HeadCounted for the final state.
+func (b *Store) FinalCounted() chain.Fork { return b.readableFinal().Counted() }
+
 // Enacted returns what Enact was last given.
 func (b *Store) Enacted() []chain.LedgerChange {
 	enacted, _ := b.rules.read()

@@ -114,13 +114,13 @@ func (b *Store) endLoan() {
 	if l == nil || !b.finalIsLoaded() {
 		return
 	}
-	if _, led := b.batches.path(b.finalAt(), l.head.At()); !led && b.finalAt().Seq < l.ref.Seq {
+	if !b.batches.descends(b.finalAt(), l.head.At()) && b.finalAt().Seq < l.ref.Seq {
 		return // spares the lock, which a long Finalize holds
 	}
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	final := b.final.Load()
-	if _, led := b.batches.path(final.At(), l.head.At()); led {
+	if b.batches.descends(final.At(), l.head.At()) {
 		l.head.Graft(final)
 		b.own = l.head
 	} else if final.At().Seq < l.ref.Seq {
@@ -139,8 +139,7 @@ func (b *Store) moveOnLoan(tip chain.BatchRef) (moved bool, err error) {
 	if l == nil {
 		return false, nil
 	}
-	whole, descends := b.batches.path(l.ref, tip)
-	if !descends {
+	if !b.batches.descends(l.ref, tip) {
 		return false, nil
 	}
 	b.useHead(l.head)
@@ -150,8 +149,10 @@ func (b *Store) moveOnLoan(tip chain.BatchRef) (moved bool, err error) {
 	b.undo(l.head, tip)
 	path, ok := b.batches.path(l.head.At(), tip)
 	if !ok {
+		if path, ok = b.batches.path(l.ref, tip); !ok {
+			return false, nil // the Final lane has pruned the way meanwhile
+		}
 		l.head.ResetTo(l.trunk)
-		path = whole
 	}
 	if err := b.replay(l.head, path, func() {}); errors.Is(err, ErrNotFound) && b.finalAt().Seq >= l.ref.Seq {
 		b.endLoan() // the Final lane has pruned the way meanwhile

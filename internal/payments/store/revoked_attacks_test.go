@@ -1,12 +1,10 @@
 package store_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/tx"
@@ -81,20 +79,42 @@ func TestAStrangersExpiryLetsNoOrderPassAHole(t *testing.T) {
 }
 
 // A hostile old set says that each pending payment to a saver, whose account is old, had opened it.
-func TestOpenAnOrphanChargesForOpeningAnOldAccount(t *testing.T) {
+func TestNoOrphanChargesForOpeningAnOldAccount(t *testing.T) {
+	t.Parallel()
+	for _, counted := range []bool{false, true} {
+		f := startFork(t)
+		f.amend(func(rules *chain.LedgerRules) { rules.OpeningFee = 50 })
+		f.fresh(f.payStranger(5, 1, 0))
+		f.Finalize(f.Head().Height)
+		if counted {
+			f.census()
+		}
+		first, second := f.payStranger(0, 10, 0), f.payStranger(1, 10, 0)
+		f.owe(opened(first), opened(second))
+		f.replay(2)
+		if a, b := f.charged[first.ID(f.ChainID)], f.charged[second.ID(f.ChainID)]; a != 1 || b != 1 {
+			t.Errorf("they paid %d and %d in fees; a census was taken: %t", a, b, counted)
+		}
+	}
+}
+
+func TestACensusIsTakenOnceAndLapses(t *testing.T) {
 	t.Parallel()
 	f := startFork(t)
 	f.amend(func(rules *chain.LedgerRules) { rules.OpeningFee = 50 })
-	f.fresh(f.payStranger(5, 1, 0))
-	f.Finalize(f.Head().Height)
-	first, second := f.payStranger(0, 10, 0), f.payStranger(1, 10, 0)
-	f.owe(opened(first), opened(second))
-	f.replay(2)
-	var wrong error
-	if a, b := f.charged[first.ID(f.ChainID)], f.charged[second.ID(f.ChainID)]; a != 1 || b != 1 {
-		wrong = fmt.Errorf("they paid %d and %d in fees", a, b)
+	f.census()
+	if _, err := f.Store.BuildInstalment(f.Head().Tip, f.Now, &chain.Instalment{}, nil, true); !errorSays(err, "has been taken") {
+		t.Errorf("a second census gives %v", err)
 	}
-	openbug.Expect(t, wrong)
+	f.fresh(f.payStranger(5, 1, 0))
+	for i, want := range []uint64{51, 1} {
+		gift := f.payStranger(i, 10, 0)
+		f.owe(opened(gift))
+		if f.replay(2); f.charged[gift.ID(f.ChainID)] != want {
+			t.Errorf("after %d hours it paid %d in fees", 3*i, f.charged[gift.ID(f.ChainID)])
+		}
+		f.skip(3 * time.Hour)
+	}
 }
 
 func TestNoTransactionEntersInAPause(t *testing.T) {

@@ -58,6 +58,7 @@ var revokedStories = map[string]func(*newFork){
 		f.amend(func(rules *chain.LedgerRules) { rules.FeeAccount, rules.OpeningFee = f.Wallets[3].Public(), 50 })
 		sweep := f.pay(3, 2, balance+50, 0)
 		f.owe(opened(f.payStranger(0, 10, 0)), paid(sweep))
+		f.census()
 		f.amend(func(rules *chain.LedgerRules) { rules.FeeAccount = f.Wallets[4].Public() })
 		f.fresh(f.payStranger(5, 1, 0))
 		f.replay(1)

@@ -148,6 +148,7 @@ func (s *story) commit(p chain.Payment, into *chain.Batch) {
 
 // replayOn has a new fork make the deposits first, and read the orphans a few at a time. Payers close a gap when it is next.
 func (s *story) replayOn(f *newFork) {
+	f.census()
 	if s.feesChange {
 		f.amend(raiseFee) // first, since the bank pays fees, as no true deposit does
 	}

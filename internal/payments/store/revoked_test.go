@@ -110,6 +110,11 @@ func (f *newFork) fresh(payments ...chain.Payment) *chain.Batch { return f.note(
 
 func (f *newFork) amend(set func(*chain.LedgerRules)) { f.note(f.Amend(set)) }
 
+// census does what the new fork does before its first deposit or change of the rules.
+func (f *newFork) census() {
+	f.note(f.CommitBuilt(must.Get(f.Store.BuildInstalment(f.Head().Tip, f.Now, &chain.Instalment{}, nil, true))))
+}
+
 func (f *newFork) arrears() *chain.Arrears { return f.Store.HeadOwed().Of(0) }
 
 func (f *newFork) pauses() bool { return f.Store.HeadOwed().Pauses() }

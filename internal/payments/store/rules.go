@@ -127,7 +127,7 @@ func (b *Store) rulesBefore(until uint64, batch chain.BatchRef) chain.LedgerRule
 			if a.Seq <= seq || a.Seq >= until {
 				continue
 			}
-			if _, descends := b.batches.path(a.BatchRef, batch); descends {
+			if b.batches.descends(a.BatchRef, batch) {
 				seq, rules = a.Seq, a.rules
 			}
 		}

@@ -41,6 +41,8 @@ type Event struct {
 	Peer    chain.Key
 	Message *wire.Message
 	Bytes   int
+	// Silent says that a link went Down because nothing came over it.
+	Silent bool
 }
 
 type inbox struct {
@@ -96,7 +98,7 @@ func (m *Mesh) Drain(handle func(Event)) {
 func (in *inbox) announce(l *link, kind Kind) {
 	in.mu.Lock()
 	l.share.down = kind == Down
-	in.events = append(in.events, Event{Kind: kind, Peer: l.peer})
+	in.events = append(in.events, Event{Kind: kind, Peer: l.peer, Silent: kind == Down && l.ticksUnheard.Load() > silentTicks})
 	in.mu.Unlock()
 	signal(in.ready)
 }

@@ -23,8 +23,17 @@ type Step struct {
 	// StandIns counts the last of the spelled payments, which go where their rivals are too.
 	StandIns int    `json:"stand_ins,omitempty"`
 	Picks    []Pick `json:"picks,omitempty"`
+	// Withheld are skipped in the picked runs, since their newer rivals wait for a ration.
+	Withheld []Slot `json:"withheld,omitempty"`
 	// Orphans are named only by builds of protocol 7.
 	Orphans []chain.Hash `json:"orphans,omitempty"`
+}
+
+// A Slot is what rivals compete for.
+type Slot struct {
+	_     struct{} `cbor:",toarray"`
+	From  chain.Key
+	Nonce uint64
 }
 
 // A Grant is how many of a source's payments may fail, and how many may open an account.

@@ -20,6 +20,8 @@ type Message struct {
 	// Shard is a piece of Part or Bundle, or else of Proposal's batch. Relay asks the receiver to pass it to all.
 	Shard *shard.Shard `json:"shard,omitempty"`
 	Relay bool         `json:"relay,omitempty"`
+	// Tracks asks their collectors to pass Shard on, or else Proposal.
+	Tracks Tracks `json:"tracks,omitempty"`
 	// Run is the sender's own, for all. After names its run before, while that one is on its way, and CutAt is the height that it was cut at.
 	Run   []byte       `json:"run,omitempty"`
 	After *RunName     `json:"after,omitempty"`
@@ -45,11 +47,14 @@ type Message struct {
 	Refused *Want `json:"refused,omitempty"`
 	// Unheard tells the receiver that nothing of its own is arriving.
 	Unheard bool `json:"unheard,omitempty"`
+	// Missed tells the receiver that it was silent for a while, and is heard again.
+	Missed bool `json:"missed,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.
 	Envelope *Envelope `json:"envelope,omitempty"`
-	// Bulletins are a collector's bundle. With Audiences, a bit for each, the sender asks for its own to be collected.
-	Bulletins []Bulletin `json:"bulletins,omitempty"`
-	Audiences uint16     `json:"audiences,omitempty"`
+	// These are for collectors.
+	Post       *Post       `json:"post,omitempty"`
+	Collection *Collection `json:"collection,omitempty"`
+	Probe      *Probe      `json:"probe,omitempty"`
 	// Ping is the sender's time, to be sent back as Pong.
 	Ping chain.Time `json:"ping,omitempty"`
 	Pong chain.Time `json:"pong,omitempty"`

@@ -46,6 +46,9 @@ func (p *Proposal) Vote() chain.Vote {
 	}}
 }
 
+// Tracks returns those that take it to a site that its proposer can't reach, if no shard does.
+func (p *Proposal) Tracks() Tracks { return Pair(p.Signature[0] % Pairs).Tracks() }
+
 // evidenceHash covers the signatures too. A node keeps the first copy of a proposal, so no relay may be able to spoil one.
 func evidenceHash(c *chain.Certificate) chain.Hash {
 	var signed []byte

@@ -49,7 +49,10 @@ func (p *Part) Over(s Share) Subject { return PartShare{p, s} }
 func (b *Bundle) Over(s Share) Subject { return BundleShare{b, s} }
 
 func (s *Envelope) fill(m *Message)    { m.Envelope = s }
-func (s Collection) fill(m *Message)   { m.Bulletins, m.Audiences = s.Bulletins, s.Audiences }
+func (Missed) fill(m *Message)         { m.Missed = true }
+func (s *Collection) fill(m *Message)  { m.Collection = s }
+func (s Posted) fill(m *Message)       { m.Post, m.Votes = s.Post, s.Votes; s.Body.fill(m) }
+func (s *Probe) fill(m *Message)       { m.Probe = s }
 func (s Echo) fill(m *Message)         { m.Ping, m.Pong = s.Ping, s.Pong }
 func (s *Plea) fill(m *Message)        { m.Plea = s }
 func (s *Place) fill(m *Message)       { m.Place = s }
@@ -58,8 +61,8 @@ func (s Pushed) fill(m *Message)       { m.Pushed = s.Whole }
 func (s Posts) fill(m *Message)        { m.Posts = s }
 func (s *Report) fill(m *Message)      { m.Report = s }
 func (s Commits) fill(m *Message)      { m.Commits = s }
-func (s PartShare) fill(m *Message)    { m.Part, m.Shard, m.Relay = s.Part, s.Shard, s.Relay }
-func (s BundleShare) fill(m *Message)  { m.Bundle, m.Shard, m.Relay = s.Bundle, s.Shard, s.Relay }
+func (s PartShare) fill(m *Message)    { m.Part = s.Part; s.put(m) }
+func (s BundleShare) fill(m *Message)  { m.Bundle = s.Bundle; s.put(m) }
 func (s Run) fill(m *Message)          { m.Run, m.After, m.CutAt = s.Body, s.After, s.CutAt }
 func (s Checked) fill(m *Message)      { m.Checked = s }
 func (s Handed) fill(m *Message)       { m.Handed, m.Notice = s.Payments, s.Notice }
@@ -81,8 +84,11 @@ func (s *Refused) fill(m *Message)     { m.Refused = (*Want)(s) }
 func (s *Want) fill(m *Message)        { m.Want = s }
 
 func (s Round) fill(m *Message) {
-	m.Valid, m.Proposal, m.Batch, m.Shard, m.Relay = s.Valid, s.Proposal, s.Batch, s.Shard, s.Relay
+	m.Valid, m.Proposal, m.Batch = s.Valid, s.Proposal, s.Batch
+	s.put(m)
 }
+
+func (s Share) put(m *Message) { m.Shard, m.Relay, m.Tracks = s.Shard, s.Relay, s.Tracks }
 
 func (*Plea) forTree()      {}
 func (*Place) forTree()     {}

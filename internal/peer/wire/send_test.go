@@ -42,8 +42,13 @@ var samples = map[string]*Message{
 	"headers":       About(Headers(full[[]chain.Header]())),
 	"batchheaders":  About(BatchHeaders(full[[]chain.BatchHeader]())),
 	"refused":       About((*Refused)(full[*Want]())),
-	"collection":    About(Collection{full[[]Bulletin](), 3}),
+	"collection":    About(full[*Collection]()),
+	"post":          About(Posted{Post: full[*Post](), Votes: full[[]chain.Vote]()}),
+	"tracked":       About(full[*Part]().Over(Share{Shard: full[*shard.Shard](), Tracks: 4})),
+	"probe":         About(full[*Probe]()),
+	"spared":        News{Status: &Status{Spared: 3, Stamp: 4}}.Alone(),
 	"echo":          About(Echo{Ping: 4, Pong: 5}),
+	"missed":        About(Missed{}),
 	"pushed":        About(Pushed{plainBatch()}),
 	"batch":         About(Batch{plainBatch()}),
 	"attached":      About(Batch{full[*chain.Batch]()}),
@@ -52,11 +57,12 @@ var samples = map[string]*Message{
 	"run":           About(Run{full[[]byte](), full[*RunName](), 6}),
 	"handed":        About(Handed{full[[]byte](), true}),
 	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: plainProposal(), Batch: plainBatch()}),
-	"proposalshare": About(plainProposal().Over(Share{full[*shard.Shard](), true})),
+	"proposalshare": About(plainProposal().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
 	"instalment":    About(Round{Proposal: full[*Proposal]()}),
-	"partshare":     About(full[*Part]().Over(Share{full[*shard.Shard](), true})),
-	"bundleshare":   About(full[*Bundle]().Over(Share{full[*shard.Shard](), true})),
-	"news":          full[News]().Alone(),
+	"partshare":     About(full[*Part]().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
+	"bundleshare":   About(full[*Bundle]().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
+	"news":          withoutTracks(withoutCall(full[News]())).Alone(),
+	"calls":         News{Status: &Status{Calls: true}}.Alone(),
 	"both":          News{Status: &Status{}}.With(&Want{}),
 }
 
@@ -100,9 +106,19 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 	}
 }
 
+func withoutCall(n News) News {
+	n.Status.Calls = false
+	return n
+}
+
 func withoutSavedStart(s *Survey) *Survey {
 	s.SavedStart = nil
 	return s
+}
+
+func withoutTracks(n News) News {
+	n.Status.Spared, n.Status.Stamp = 0, 0
+	return n
 }
 
 func plainProposal() *Proposal {

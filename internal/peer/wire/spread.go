@@ -72,4 +72,6 @@ func (p *Part) Statement(chainID chain.Hash) statement.Statement {
 type StandIns struct {
 	Run      RunName `json:"run"`
 	Payments []byte  `json:"payments"`
+	// Withheld wait for a ration. They only keep the older ones out.
+	Withheld []byte `json:"withheld,omitempty"`
 }

@@ -15,6 +15,8 @@ type Status struct {
 	Valid         uint64 `json:"valid,omitempty"`
 	Entries       uint64 `json:"entries"`
 	Registrations uint64 `json:"regs"`
+	// Calls says that a payment waits although the next height rests, so that every validator owes a pulse.
+	Calls bool `json:"calls,omitempty"`
 	// Sources are the peers that it asks to send it each new entry and notice of the anchor's.
 	Sources []Tag `json:"sources,omitempty"`
 	// Lag is how many milliseconds after its peers the anchor itself brings it an entry.
@@ -34,7 +36,7 @@ type Status struct {
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`
-	// Slow says that its disk or its cores do not keep up, so that others may pass over its turns and its senders.
+	// Slow says that its disk or its cores do not keep up, or that it is on probation, so that others may pass over its turns and its senders.
 	Slow bool `json:"slow,omitempty"`
 	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
 	Swamped bool `json:"swamped,omitempty"`
@@ -55,4 +57,7 @@ type Status struct {
 	Hidden bool `json:"hidden,omitempty"`
 	// Challenge asks every validator for an Assurance, on behalf of the sender's followers.
 	Challenge chain.Hash `json:"challenge,omitzero"`
+	// Spared are the tracks that a collector brings it. Stamp orders statuses that come by different ways, where there are collectors.
+	Spared Tracks `json:"spared,omitempty"`
+	Stamp  Stamp  `json:"stamp,omitempty"`
 }

@@ -16,15 +16,18 @@ type Tree interface {
 	forTree()
 }
 
-// The subjects, besides *Envelope, *Report, *Survey, *Outline, *StandIns, *Want, *Plea, *Place and *Assurance.
+// The subjects, besides *Envelope, *Collection, *Probe, *Report, *Survey, *Outline, *StandIns, *Want, *Plea, *Place and *Assurance.
 type (
-	// A Collection is bulletins to pass on, or to collect.
-	Collection struct {
-		Bulletins []Bulletin
-		Audiences uint16
+	// Posted is a post, and the votes or the run that it is for.
+	Posted struct {
+		*Post
+		Votes []chain.Vote
+		Body  Run
 	}
 	// An Echo measures a round trip.
 	Echo struct{ Ping, Pong chain.Time }
+	// Missed follows an absence of the receiver's.
+	Missed struct{}
 	// Pushed is a new batch for a follower.
 	Pushed struct{ Whole *chain.Batch }
 	// Posts are clients' payments on their way up the tree.
@@ -87,18 +90,22 @@ type (
 	Refused Want
 )
 
-// A Share is a shard, and whether to pass it to all.
+// A Share is a shard, and whether to pass it to all, or along some tracks.
 type Share struct {
-	Shard *shard.Shard
-	Relay bool
+	Shard  *shard.Shard
+	Relay  bool
+	Tracks Tracks
 }
 
-// Subjects returns what a message is about. An honest node's has one subject at most.
+// Subjects returns what a message is about. An honest node's has one subject at most, or a run and its post.
 // Several count as so many messages, which their sender could have put in any order.
 func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Envelope != nil, m.Envelope)
-	all = addIf(all, len(m.Bulletins) > 0, m.AsCollection())
+	all = addIf(all, m.Collection != nil, m.Collection)
+	all = addIf(all, m.Post != nil, Posted{m.Post, m.Votes, m.AsRun()})
+	all = addIf(all, m.Probe != nil, m.Probe)
 	all = addIf(all, m.Ping != 0 || m.Pong != 0, Echo{m.Ping, m.Pong})
+	all = addIf(all, m.Missed, Missed{})
 	tree := m.asTree()
 	all = addIf(all, tree != nil, tree)
 	all = addIf(all, m.Report != nil, m.Report)
@@ -151,11 +158,8 @@ func (m *Message) asTree() Tree {
 	return nil
 }
 
-// AsCollection returns the fields of that subject.
-func (m *Message) AsCollection() Collection { return Collection{m.Bulletins, m.Audiences} }
-
 // AsShare returns the message's shard.
-func (m *Message) AsShare() Share { return Share{m.Shard, m.Relay} }
+func (m *Message) AsShare() Share { return Share{m.Shard, m.Relay, m.Tracks} }
 
 // AsPart returns the fields of that subject.
 func (m *Message) AsPart() PartShare { return PartShare{m.Part, m.AsShare()} }

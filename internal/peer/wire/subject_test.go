@@ -12,7 +12,7 @@ import (
 
 // A field that is added to Message with no subject would never reach a handler.
 func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
-	details := []string{"Shard", "Relay", "Notice", "After", "CutAt", "Audiences"}
+	details := []string{"Shard", "Relay", "Tracks", "Notice", "After", "CutAt"}
 	seen := map[reflect.Type]bool{}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
 		if _, isNews := reflect.TypeFor[News]().FieldByName(field.Name); isNews || slices.Contains(details, field.Name) {
@@ -25,6 +25,8 @@ func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 			value.Set(reflect.New(field.Type.Elem()))
 		case reflect.Slice:
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case reflect.Bool:
+			value.SetBool(true)
 		case reflect.Int64:
 			value.SetInt(1)
 		}

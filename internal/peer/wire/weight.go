@@ -31,7 +31,7 @@ func (m *Message) Priority() Priority {
 	switch {
 	case m.Piece != nil || m.Summary != nil || m.Outline != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
-	case len(m.Run) > 0 || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
+	case len(m.Run) > 0 || (m.Collection != nil && len(m.Collection.Runs) > 0) || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
 		return ForLater
 	case len(m.Pulled) > 0 || (m.Pushed != nil && m.Pushed.Size() > smallData) ||
@@ -68,7 +68,7 @@ func (m *Message) Weight() int {
 		size += len(run)
 	}
 	if m.StandIns != nil {
-		size += len(m.StandIns.Payments)
+		size += len(m.StandIns.Payments) + len(m.StandIns.Withheld)
 	}
 	certificates := func(list ...chain.Certificate) {
 		for i := range list {
@@ -107,8 +107,11 @@ func (m *Message) Weight() int {
 	if e := m.Envelope; e != nil {
 		size += len(e.Content) + 9*(len(e.For)+len(e.Served))
 	}
-	for i := range m.Bulletins {
-		size += m.Bulletins[i].Weight()
+	if m.Collection != nil {
+		size += m.Collection.Weight()
+	}
+	if m.Post != nil && m.Post.Bulletin != nil {
+		size += m.Post.Bulletin.Weight()
 	}
 	if m.Piece != nil {
 		size += piece

@@ -96,6 +96,7 @@ func (f *Feed) Entries(entries []anchor.Entry) error {
 	save, err := f.cfg.Copy.Extend(entries)
 	f.stopIfTooOld(err)
 	if save != nil {
+		f.cfg.Log.Debug("anchored", "height", f.log.Checkpoint().Height)
 		f.noteProtocol()
 		// This write is the switch. The lane puts it ahead of any signature for the new fork.
 		f.save(save)
@@ -200,17 +201,31 @@ func (f *Feed) Answering(roll chain.Hash) {
 	f.roll, f.notices.wanted.Roll = roll, cmp.Or(roll, f.notices.wanted.Roll)
 }
 
+// IsAnswering reports that the node has been asked by a roll call, and has not read its outcome.
+func (f *Feed) IsAnswering() bool { return !f.keepsAnswer(nil) }
+
+// Inherit has the node save a roll call that its key has answered elsewhere, unless it has a later one.
+func (f *Feed) Inherit(roll chain.Hash) {
+	if anchor.RollOutranks(roll, f.notices.wanted.Roll) {
+		f.notices.wanted.Roll = roll
+	}
+}
+
 // keepsAnswer goes only by the new part of a run, since the rest is never verified.
 func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {
-	isOutcome := func(e anchor.Entry) bool {
-		return e.Token != nil && e.Record != nil && (*e.Record == f.roll || anchor.RollOutranks(*e.Record, f.roll))
-	}
-	if f.roll.IsZero() || slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(e) }) {
-		return true
-	}
+	return f.roll.IsZero() || f.HasOutcome(f.roll) ||
+		slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(&e, f.roll) })
+}
+
+// HasOutcome reports that the log holds the entry which ended a roll call, or a later one.
+func (f *Feed) HasOutcome(roll chain.Hash) bool {
 	return slices.ContainsFunc(f.log.Lineage(), func(start anchor.Prefix) bool {
-		return start.Len > f.log.First() && isOutcome(f.log.Entries(start.Len-1, 1)[0])
+		return start.Len > f.log.First() && isOutcome(&f.log.Entries(start.Len-1, 1)[0], roll)
 	})
+}
+
+func isOutcome(e *anchor.Entry, roll chain.Hash) bool {
+	return e.Token != nil && e.Record != nil && (*e.Record == roll || anchor.RollOutranks(*e.Record, roll))
 }
 
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.

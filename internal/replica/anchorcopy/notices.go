@@ -73,6 +73,9 @@ func (f *Feed) SavedNotice() *anchor.Notice {
 	return nil
 }
 
+// Roll returns the last roll call that the node has been asked by, saved or not.
+func (f *Feed) Roll() chain.Hash { return f.notices.wanted.Roll }
+
 // SavedRoll returns the last roll call that the node has saved.
 func (f *Feed) SavedRoll() chain.Hash { return f.notices.saved.Roll }
 

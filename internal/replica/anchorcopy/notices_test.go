@@ -2,6 +2,7 @@ package anchorcopy
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func newNoticeRig() *noticeRig {
 func (r *noticeRig) open() {
 	r.Feed = NewFeed(FeedConfig{
 		Copy:  must.Get(Open(r.world.Genesis, keys.Verifier{}, r.dir, smallFiles)),
-		Clock: &alarm.Alarm{}, Jobs: r.queue.Runner, Extended: func() {}, Acknowledge: func() { r.acknowledged++ },
+		Clock: &alarm.Alarm{}, Jobs: r.queue.Runner, Log: slog.New(slog.DiscardHandler), Extended: func() {}, Acknowledge: func() { r.acknowledged++ },
 	})
 }
 

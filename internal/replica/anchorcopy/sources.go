@@ -50,6 +50,9 @@ func (s *Sources) PeerBrought(peer chain.Key) {
 // AnchorBrought notes that the anchor has answered a poll with entries, new or not.
 func (s *Sources) AnchorBrought() { s.lag, s.among, s.behindSince = s.behind(), 0, 0 }
 
+// LineBrought notes that a member of the anchor was the first to bring some entries.
+func (s *Sources) LineBrought() { s.lag, s.behindSince = 0, 0 }
+
 func (s *Sources) behind() time.Duration {
 	return s.clock.Now().Sub(cmp.Or(s.behindSince, s.clock.Now()))
 }

@@ -140,7 +140,7 @@ func (m *Machine) worthBorrowing(tip chain.BatchRef, goal Goal) bool {
 	for b := m.Chain.Batch(tip.ID); b.Known() && !m.Chain.Holds(tip); b = m.Chain.Batch(tip.ID) {
 		batches++
 		payments += int(b.Header.Count)
-		if batches > peers.Slack && payments*accountsPerPayment > goal.Wallets {
+		if uint64(batches) > m.Peers.Slack() && payments*accountsPerPayment > goal.Wallets {
 			return true
 		}
 		tip = b.Header.ParentRef()

@@ -42,7 +42,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	goneEverywhere := unclaimed && max(goal.Lacking, goal.Set.StakeOf(func(key chain.Key) bool {
 		p := m.Peers.Get(key)
 		return m.Peers.Serves(p) && tells(p)
-	})) == goal.Set.Total()
+	})) >= goal.Set.Voting()
+	between := m.Chain.Tempo().In(time.Duration(m.SnapshotEvery) * time.Second)
 	switch {
 	case goal.NoRoomForSnapshot:
 		return 0, false
@@ -63,7 +64,7 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	case goal.Accounts == 0 && m.lowest() == &m.backfill:
 		return have, true // edits to the loan cost less than reading the opening balances
 	case published.Height == 0:
-		return have + m.SnapshotEvery/8, true
+		return have + between/8, true
 	}
-	return have + m.SnapshotEvery, !goal.Follower // a follower is run for its history
+	return have + between, !goal.Follower // a follower is run for its history
 }

@@ -61,7 +61,7 @@ func (l *Lender) Expects(held chain.BatchRef, set *chain.Set, table *peers.Table
 	}
 	warm := set.StakeOf(func(key chain.Key) bool {
 		p := table.Get(key)
-		return key == self || (p != nil && p.Status.Held+peers.Slack >= held.Seq)
+		return key == self || (p != nil && p.Status.Held+table.Slack() >= held.Seq)
 	})
 	if set.IsQuorum(warm) || !set.MeetsEveryQuorum(warm) {
 		return false

@@ -30,7 +30,7 @@ type Config struct {
 	Anchor Anchor
 	// Relay fetches the anchor's log from peers too.
 	Relay bool
-	// SnapshotEvery is the number of batches between snapshots.
+	// SnapshotEvery is as in replica.Config.
 	SnapshotEvery uint64
 	NewSnapshot   func(chain.Header) Snapshot
 	Log           *slog.Logger

@@ -13,7 +13,7 @@ import (
 // The most that one answer holds.
 const (
 	MaxEntries = 2048
-	maxCommits = 32
+	maxCommits = 256
 	maxHeaders = 1024
 	// headerBytes is about what a block's or a batch's header takes on the wire.
 	headerBytes = 256

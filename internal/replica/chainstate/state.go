@@ -39,6 +39,7 @@ type Reader interface {
 	BuildsOn(chain.BatchRef) bool
 	Bare() bool
 	Loan() (tip chain.BatchRef, counts bool)
+	Tempo() Tempo
 }
 
 // A State is the picture.
@@ -56,6 +57,9 @@ type State struct {
 	stored uint64
 	// noOpening says that the node lacks the state at genesis.
 	noOpening bool
+	// tempo was measured at this batch.
+	tempo    Tempo
+	measured chain.BatchRef
 }
 
 // New returns a State that knows nothing.

@@ -40,7 +40,11 @@ const (
 	Streaming
 	Lagging
 	Gone
+	// Silent is gone, and will not send what its proposal still lacks.
+	Silent
 )
+
+func (p Presence) isAbsent() bool { return p == Gone || p == Silent }
 
 // A Judge answers what the machine can't tell from votes.
 type Judge interface {
@@ -53,6 +57,8 @@ type Judge interface {
 	ProposerPresence(chain.Round) Presence
 	// IsGone reports that a validator has not been heard from for a while.
 	IsGone(chain.Key) bool
+	// Prompt reports that IsGone is recent enough to end a round by.
+	Prompt() bool
 	// RoundTrip is how long a quorum has lately taken to answer this node, or 0.
 	RoundTrip() time.Duration
 }
@@ -65,8 +71,10 @@ type Machine struct {
 	at chain.Position
 	// leaving says that this validator has given the round up, and wishes for the next.
 	leaving bool
-	due     chain.Time
-	lock    chain.Ballot
+	// passesOver says that it has prevoted nil because the proposer is gone, and needs no other vote to give the round up.
+	passesOver bool
+	due        chain.Time
+	lock       chain.Ballot
 	// prevoted maps each block to the highest round with a prevote quorum for it.
 	prevoted map[chain.Hash]chain.Round
 	valid    chain.Ballot
@@ -149,6 +157,9 @@ func (m *Machine) Step(now chain.Time, voting bool) (ballots []chain.Ballot, wak
 			m.lock = ballot // lines 38-39
 		}
 		ballots = append(ballots, ballot)
+		if m.passesOver && !m.leaving && m.mayPassOverNext() {
+			m.enter(m.at.Round + 1) // its nil prevote there gives this round up too
+		}
 	}
 	if m.at.Step == chain.Precommit || !voting {
 		m.leaving = m.leaving || m.wishJoined() || m.waitedOut(precommitted, &m.precommitsIn, precommitBy) // lines 47-48, 65-67
@@ -166,12 +177,19 @@ func (m *Machine) followRounds() {
 	}
 }
 
+// mayPassOverNext lets a run of absent proposers cost one hop. It is three at most, and never takes in a long round.
+func (m *Machine) mayPassOverNext() bool {
+	next := m.at.Round + 1
+	_, proposed := m.judge.Proposed(next)
+	return next%4 != 3 && next%4 != 0 && !proposed && m.judge.ProposerPresence(next).isAbsent()
+}
+
 func (m *Machine) wishJoined() bool {
 	return m.tally.set.MeetsEveryQuorum(m.tally.reached(stageAt(m.at.Round+1, wished)))
 }
 
 func (m *Machine) enter(round chain.Round) {
-	m.at.Round, m.at.Step, m.leaving = round, chain.Propose, false
+	m.at.Round, m.at.Step, m.leaving, m.passesOver = round, chain.Propose, false, false
 	m.entered, m.prevotesIn, m.precommitsIn = m.now, Never, Never
 	m.checked, m.checkingAt, m.laggingAt = 0, Never, Never
 }
@@ -187,7 +205,10 @@ func (m *Machine) nextVote() (chain.Step, chain.Hash, bool) {
 		}
 		patience = precommitBy // a quorum holds it, so it can be pulled
 	}
-	if m.tally.set.MeetsEveryQuorum(m.tally.against(m.at.Round)) {
+	if m.passesOver || m.tally.set.MeetsEveryQuorum(m.tally.against(m.at.Round)) {
+		if m.at.Step == chain.Propose && m.judge.Prompt() {
+			return chain.Prevote, chain.Hash{}, true // a quorum of these spares the next proposer its wait for locks
+		}
 		return chain.Precommit, chain.Hash{}, true // lines 44-46
 	}
 	if m.at.Step == chain.Propose {
@@ -209,15 +230,18 @@ func (m *Machine) prevote() (value chain.Hash, decided bool) {
 			deadline = m.after(batchBy)
 		case Checking:
 			deadline = m.after(batchBy).Add(checkingAtMost - m.checked)
+		case Undecided:
+			if m.isShort() && m.judge.ProposerPresence(m.at.Round) == Silent {
+				deadline = m.now
+			}
 		}
 		return chain.Hash{}, m.passed(deadline)
 	}
-	// A long round is the last resort, so it rests on no opinion of the proposer.
-	switch presence, short := m.judge.ProposerPresence(m.at.Round), rulerMark(m.at.Round) == 1; {
+	switch presence, short := m.judge.ProposerPresence(m.at.Round), m.isShort(); {
 	case presence == Streaming:
 		deadline = m.after(batchBy)
-	case presence == Gone && short:
-		deadline = m.now
+	case presence.isAbsent() && short:
+		deadline, m.passesOver = m.now, m.judge.Prompt()
 	case presence == Lagging && short:
 		// It may lag only since a quorum has got ahead, which it hears of as late as this node did.
 		m.laggingAt = min(m.laggingAt, m.now)
@@ -262,7 +286,7 @@ func (m *Machine) waitedOut(within stage, since *chain.Time, by time.Duration) b
 		}
 		*since = m.now
 	}
-	return m.passed(max(m.after(by), since.Add(m.stretch(stragglers))))
+	return (m.judge.Prompt() && m.isDoomed(within)) || m.passed(max(m.after(by), since.Add(m.stretch(stragglers))))
 }
 
 // after returns the time that is so far into the round.
@@ -272,18 +296,20 @@ func (m *Machine) after(d time.Duration) chain.Time {
 
 func (m *Machine) stretch(d time.Duration) time.Duration {
 	roundTrip := m.judge.RoundTrip()
-	if roundTrip > usualRoundTrip && m.isDoomed() {
+	if roundTrip > usualRoundTrip && m.isDoomed(prevoted) {
 		roundTrip = usualRoundTrip // no message on its way is worth the longer wait
 	}
 	return stretch(d, m.at.Round, roundTrip)
 }
 
-// isDoomed reports that so many have voted against this round that a block would need validators who are gone.
-// A long round is the last resort, so it rests on no such opinion.
-func (m *Machine) isDoomed() bool {
+// isDoomed reports that so many have voted against this round that a block would need validators who are gone to reach a stage.
+func (m *Machine) isDoomed(within stage) bool {
 	against := m.tally.against(m.at.Round)
-	return against > 0 && rulerMark(m.at.Round) == 1 && m.tally.set.MeetsEveryQuorum(against+m.tally.unheard(m.at.Round, m.judge.IsGone))
+	return against > 0 && m.isShort() && m.tally.set.MeetsEveryQuorum(against+m.tally.unheard(m.at.Round, within, m.judge.IsGone))
 }
+
+// isShort is false in a long round. That is the last resort, so it rests on no opinion of who is there.
+func (m *Machine) isShort() bool { return rulerMark(m.at.Round) == 1 }
 
 func (m *Machine) passed(deadline chain.Time) bool {
 	if m.now < deadline {

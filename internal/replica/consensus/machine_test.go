@@ -25,6 +25,7 @@ type rig struct {
 	presence  Presence
 	roundTrip time.Duration
 	gone      []chain.Key
+	prompt    bool
 }
 
 func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
@@ -35,6 +36,7 @@ func (r *rig) Valid(chain.Hash) Verdict              { return r.valid }
 func (r *rig) Welcome(chain.Round) Verdict           { return r.welcome }
 func (r *rig) ProposerPresence(chain.Round) Presence { return r.presence }
 func (r *rig) IsGone(key chain.Key) bool             { return slices.Contains(r.gone, key) }
+func (r *rig) Prompt() bool                          { return r.prompt }
 func (r *rig) RoundTrip() time.Duration              { return r.roundTrip }
 
 func newRig(t *testing.T) *rig {

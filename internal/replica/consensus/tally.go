@@ -183,10 +183,10 @@ func (t *Tally) against(round chain.Round) chain.Stake {
 	return sum
 }
 
-// unheard sums the stake of some of the validators that have yet to prevote in a round.
-func (t *Tally) unheard(round chain.Round, counts func(chain.Key) bool) (sum chain.Stake) {
+// unheard sums the stake of some of the validators that have yet to reach a stage of a round, and are not against it.
+func (t *Tally) unheard(round chain.Round, within stage, counts func(chain.Key) bool) (sum chain.Stake) {
 	for i, v := range t.set.Members() {
-		if t.voters[i].stage < stageAt(round, prevoted) && counts(v.Key) {
+		if at := t.voters[i].stage; at < stageAt(round, within) && at != stageAt(round, prevotedNil) && counts(v.Key) {
 			sum += v.Stake
 		}
 	}

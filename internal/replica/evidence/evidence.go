@@ -25,6 +25,8 @@ type Node interface {
 	Equivocated(chain.Equivocation)
 	Complain(peer chain.Key, err error)
 	Send(to chain.Key, m *wire.Message)
+	// Checked reports that a vote's signature has been found sound already.
+	Checked(voter chain.Key, vote chain.Vote) bool
 	// Gone reports that a validator is not worth waiting for.
 	Gone(chain.Key) bool
 	// Newest returns the last message that a peer has signed, or nil.
@@ -165,17 +167,27 @@ func (b *Book) Certify() {
 func (b *Book) certify(ballot chain.Ballot, block chain.Header) {
 	b.certifying[ballot] = true
 	cert := b.cfg.Tally.Certificate(ballot, block)
-	var forged []int
+	var unchecked, forged []int
+	for i, signer := range cert.Signers {
+		if !b.cfg.Node.Checked(b.cfg.Set.At(int(signer)).Key, chain.Vote{Ballot: ballot, Signature: cert.Signatures[i]}) {
+			unchecked = append(unchecked, i)
+		}
+	}
 	b.cfg.Jobs.Run(jobs.Parallel, "gather a certificate", func() error {
 		claims, err := cert.Claims(b.cfg.ChainID, b.cfg.Set)
-		forged = b.cfg.Verifier.Forged(claims)
+		if err == nil {
+			for at, i := range unchecked {
+				claims[at] = claims[i]
+			}
+			forged = b.cfg.Verifier.Forged(claims[:len(unchecked)])
+		}
 		return err
 	}, func() {
 		switch {
 		case b.closed:
 		case len(forged) > 0:
 			for _, i := range forged {
-				signer := int(cert.Signers[i])
+				signer := int(cert.Signers[unchecked[i]])
 				b.cfg.Log.Warn("a validator sent a vote with a bad signature", "validator", b.cfg.Set.At(signer).Key)
 				b.cfg.Tally.Ban(signer)
 			}

@@ -31,16 +31,17 @@ type rig struct {
 	commits, doubles, verified, shown int
 }
 
-func (r *rig) Round() chain.Round                { return r.round }
-func (r *rig) Wish() chain.Round                 { return r.round }
-func (r *rig) LocksKnownAt() chain.Time          { return locksKnownAt }
-func (r *rig) NotePrevoteQuorum(chain.Ballot)    {}
-func (r *rig) CheckNext(chain.Header) error      { return nil }
-func (r *rig) Prevoted(*chain.Certificate, bool) {}
-func (r *rig) Committed(*chain.Certificate)      { r.commits++ }
-func (r *rig) Equivocated(chain.Equivocation)    { r.doubles++ }
-func (r *rig) Send(chain.Key, *wire.Message)     { r.shown++ }
-func (r *rig) Gone(key chain.Key) bool           { return key == r.key(0) }
+func (r *rig) Round() chain.Round                 { return r.round }
+func (r *rig) Wish() chain.Round                  { return r.round }
+func (r *rig) LocksKnownAt() chain.Time           { return locksKnownAt }
+func (r *rig) NotePrevoteQuorum(chain.Ballot)     {}
+func (r *rig) CheckNext(chain.Header) error       { return nil }
+func (r *rig) Prevoted(*chain.Certificate, bool)  {}
+func (r *rig) Committed(*chain.Certificate)       { r.commits++ }
+func (r *rig) Equivocated(chain.Equivocation)     { r.doubles++ }
+func (r *rig) Send(chain.Key, *wire.Message)      { r.shown++ }
+func (r *rig) Gone(key chain.Key) bool            { return key == r.key(0) }
+func (r *rig) Checked(chain.Key, chain.Vote) bool { return false }
 
 func (r *rig) Verify(_ chain.Key, cert *chain.Certificate, done func(bool)) {
 	r.verified++

@@ -12,8 +12,8 @@ import (
 const (
 	// A node that has more news than this at once is catching up, and its followers pull at their own pace.
 	pushedEntries, pushedCommits = 256, 4
-	// feedWithin is how many batches behind a follower may say it is, and still be fed. Blocks may come much faster than pleas.
-	feedWithin = 32
+	// feedWithin is how far behind a follower may say it is, and still be fed.
+	feedWithin = 32 * time.Second
 	// A batch comes ahead of its certificate, so nothing proves it yet. These bound what a liar can make its branch check.
 	takenAhead, takenEach, takenInAll = 3, 2, 8
 	// pushTime is what one payment of a pushed batch may take to arrive, at 320 Mbit/s.
@@ -64,9 +64,11 @@ func (t *Tree) pushNews() {
 // Push sends a new batch to the followers that this node feeds. A validator has it two votes before it commits.
 func (t *Tree) Push(whole *chain.Batch) {
 	p, seq := &t.pushes, whole.Header.Seq
-	fed := func(d *downstream) bool { return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < feedWithin }
+	fed := func(d *downstream) bool {
+		return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < t.view.Tempo.In(feedWithin)
+	}
 	ref := whole.Header.Ref()
-	if !slices.ContainsFunc(t.downstreams, fed) || seq+peers.Slack < t.view.Head.Tip.Seq || slices.Contains(p.sent, ref) {
+	if !slices.ContainsFunc(t.downstreams, fed) || seq+t.view.Tempo.In(peers.InStepFor) < t.view.Head.Tip.Seq || slices.Contains(p.sent, ref) {
 		return
 	}
 	p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/bars"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -111,6 +112,7 @@ type View struct {
 	Head, Published chain.Header
 	// CarryEnd is the last batch that a carry leads to, or else the head's.
 	CarryEnd uint64
+	Tempo    chainstate.Tempo
 	// Set decides the block after Head, and SameSet says that it decides the one after Published too.
 	Set     *chain.Set
 	SameSet bool

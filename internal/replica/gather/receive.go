@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -10,142 +11,206 @@ import (
 )
 
 const (
-	stampsKept = 16
-	barredFor  = 10 * time.Second
-	// maxQueued is the bytes that one link may have waiting to be checked.
-	maxQueued = 8 * maxBundle
-	// A collector spends collectCost on passing 256 bytes to one peer, and gives each sender all of
-	// the clock, with a burst. That is ten times what votes need, and bounds what a liar has multiplied.
-	collectCost  = 400 * time.Microsecond
-	collectBurst = time.Second
+	// An item counts as a unit for each unitBytes, and a status has maxStatus at most.
+	unitBytes, maxStatus = 256, 2 << 10
+	// maxQueued is the units that one link may have waiting to be checked.
+	maxQueued = 4 * chain.MaxSetSize
+	// checkCost is what one unit counts as. It allows a validator 200 a second.
+	checkCost = 5 * time.Millisecond
+	// votesPosted is as many as a node repeats.
+	votesPosted      = 2
+	forgersBarredFor = 10 * time.Minute
 )
 
-// A sender is another validator.
-type sender struct {
-	key chain.Key
-	// stamps are its newest that have been opened here, in rising order.
-	stamps []wire.Stamp
-	// paidUntil is how far ahead of the clock it has had its bulletins collected.
-	paidUntil chain.Time
+// An item is a validator's bulletin or run, or else its vote, and the link that brought it.
+type item struct {
+	from, link *validator
+	pair       wire.Pair
+	hasty      bool
+	// straight says that the node has had its content from the sender already.
+	straight bool
+	vote     chain.Vote
+	bulletin *wire.Bulletin
+	run      *wire.SignedRun
+	// status is the bulletin's, once that has been checked.
+	status *wire.Status
 }
 
-func (s *sender) isNew(stamp wire.Stamp) bool {
-	at, found := slices.BinarySearch(s.stamps, stamp)
-	return !found && (at > 0 || len(s.stamps) < stampsKept)
-}
-
-// LinkUp forgets a validator's stamps. It may have restarted with its clock set back, and would go unheard until that caught up.
-func (g *Gatherer) LinkUp(key chain.Key) {
-	if s := g.senders[wire.TagOf(key)]; s != nil && s.key == key {
-		s.stamps = nil
+func (it *item) units() time.Duration {
+	if it.bulletin == nil {
+		return 1
 	}
+	return time.Duration(1 + it.bulletin.Weight()/unitBytes)
 }
 
-type arrival struct {
-	link     chain.Key
-	sender   *sender
-	bulletin wire.Bulletin
-	// serve has the audiences to send it on to.
-	serve   uint16
-	forged  bool
-	message *wire.Message
+func (it *item) claim(chainID chain.Hash) chain.Claim {
+	switch {
+	case it.bulletin != nil:
+		return it.bulletin.Claim(chainID, it.from.key)
+	case it.run != nil:
+		return it.run.Claim(chainID, it.from.key)
+	}
+	return it.vote.Claim(chainID, it.from.key)
 }
 
-// Receive takes a peer's bulletins: a bundle, or the peer's own to be collected.
-func (g *Gatherer) Receive(now chain.Time, link chain.Key, m wire.Collection) {
-	if peer := g.senders[wire.TagOf(link)]; peer == nil || peer.key != link || g.barred.Has(now, link) {
+// checks run one lot at a time, so that lots grow when the node is busy.
+type checks struct {
+	waiting []item
+	running bool
+	queued  map[*validator]time.Duration
+}
+
+// OnPost takes a validator's own votes and bulletin, to be passed on.
+func (g *Gatherer) OnPost(sender chain.Key, m wire.Posted) {
+	from := g.find(sender)
+	if from == nil || m.Pair >= wire.Pairs || !g.collects(m.Pair.Tracks()) || g.forgers.Has(g.now(), sender) {
 		return
 	}
-	for _, b := range m.Bulletins {
-		s := g.senders[b.From]
-		if s == nil || len(b.Content) > maxContent || !b.Stamp.Fresh(now) || g.queued[link] > maxQueued {
-			continue
-		}
-		a := arrival{link: link, sender: s, bulletin: b}
-		if m.Audiences != 0 && s.key == link && s.paidUntil.Sub(now) < collectBurst {
-			a.serve = m.Audiences
-			s.paidUntil = max(s.paidUntil, now).Add(collectCost * time.Duration(g.reach(a.serve)*(1+b.Weight()/256)))
-		}
-		if a.serve != 0 || s.isNew(b.Stamp) {
-			g.waiting, g.queued[link] = append(g.waiting, a), g.queued[link]+b.Weight()
-		}
+	it := item{from: from, link: from, pair: m.Pair, hasty: m.Hasty, straight: true}
+	for _, it.vote = range m.Votes[:min(len(m.Votes), votesPosted)] {
+		g.take(it)
+	}
+	switch tag := wire.TagOf(sender); {
+	case m.Bulletin != nil && m.Bulletin.From == tag:
+		it.bulletin = m.Bulletin
+		g.take(it)
+	case m.Run != nil:
+		it.run = &wire.SignedRun{From: tag, Stamp: m.Run.Stamp, Run: m.Body, Signature: m.Run.Signature}
+		g.take(it)
 	}
 }
 
-// reach counts the members of some audiences.
-func (g *Gatherer) reach(serve uint16) (peers int) {
-	for audience, members := range g.members {
-		if serve&(1<<audience) != 0 {
-			peers += len(members)
+// OnCollection takes a bundle from a collector that this node has asked.
+func (g *Gatherer) OnCollection(collector chain.Key, m *wire.Collection) {
+	link := g.find(collector)
+	if link == nil || m.Pair >= wire.Pairs || link.needed&m.Pair.Tracks() == 0 || g.forgers.Has(g.now(), collector) {
+		return
+	}
+	it := item{link: link, pair: m.Pair, hasty: m.Hasty}
+	for _, sheet := range m.Sheets {
+		g.noteSheet(link, m.Pair, sheet)
+		for tag, vote := range sheet.Votes {
+			it.from, it.vote = g.byTag[tag], vote
+			g.take(it)
 		}
 	}
-	return peers
-}
-
-// A Check is a lot of bulletins whose signatures are verified together.
-type Check struct {
-	cfg      *Config
-	arrivals []arrival
-}
-
-// NextCheck returns the next lot, or nil. One runs at a time, so that lots grow when the node is busy.
-func (g *Gatherer) NextCheck() *Check {
-	if g.checking || len(g.waiting) == 0 {
-		return nil
+	for i := range m.Bulletins {
+		it.from, it.bulletin = g.byTag[m.Bulletins[i].From], &m.Bulletins[i]
+		g.take(it)
 	}
-	c := &Check{cfg: &g.cfg, arrivals: g.waiting}
-	g.waiting, g.checking = nil, true
-	clear(g.queued)
-	// The other collector's copy has often been opened meanwhile.
-	c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return a.serve == 0 && !a.sender.isNew(a.bulletin.Stamp) })
-	return c
-}
-
-// Run verifies and decodes the lot. It may run beside the deciding loop.
-func (c *Check) Run() {
-	claims := make([]chain.Claim, len(c.arrivals))
-	for i := range c.arrivals {
-		claims[i] = c.arrivals[i].bulletin.Claim(c.cfg.ChainID, c.arrivals[i].sender.key)
-	}
-	for _, i := range c.cfg.Verifier.Forged(claims) {
-		c.arrivals[i].forged = true
-	}
-	for i := range c.arrivals {
-		if a, m := &c.arrivals[i], new(wire.Message); !a.forged && codec.Decode(a.bulletin.Content, m) == nil {
-			a.message = wire.News{Status: m.Status, Votes: m.Votes, Entries: m.Entries}.With(m.Report)
-		}
+	for i := range m.Runs {
+		g.take(item{from: g.byTag[m.Runs[i].From], link: link, pair: m.Pair, run: &m.Runs[i]})
 	}
 }
 
-// An Opened bulletin is a message from its sender.
-type Opened struct {
-	From    chain.Key
-	Message *wire.Message
+func (g *Gatherer) take(it item) {
+	c := &g.checks
+	if it.from == nil || !g.needsCheck(it) || it.from.checked.isSpent(g.now()) || c.queued[it.link] > maxQueued {
+		return
+	}
+	if c.queued == nil {
+		c.queued = map[*validator]time.Duration{}
+	}
+	c.waiting = append(c.waiting, it)
+	c.queued[it.link] += it.units()
 }
 
-// Checked takes a lot that has been run. It returns the new messages, and the links that brought forgeries.
-func (g *Gatherer) Checked(now chain.Time, c *Check) (opened []Opened, forgers []chain.Key) {
-	g.checking = false
-	for _, a := range c.arrivals {
-		if a.forged && !g.barred.Has(now, a.link) {
-			g.barred.Add(now, a.link, barredFor)
-			forgers = append(forgers, a.link)
+// needsCheck reports that an item is new. A vote that was checked on another pair of tracks is collected for this one.
+func (g *Gatherer) needsCheck(it item) bool {
+	if it.bulletin != nil {
+		return len(it.bulletin.Status) <= maxStatus && it.from.isNews(it.bulletin, g.now())
+	}
+	if it.run != nil {
+		return it.from.isNewRun(it.run, g.now())
+	}
+	kept, found := it.from.voteFor(&it.vote.Ballot)
+	if found {
+		it.vote = kept
+		g.collect(it)
+	}
+	return !found && !it.from.isPast(it.vote.Position)
+}
+
+func (g *Gatherer) startCheck() {
+	c := &g.checks
+	if c.running || len(c.waiting) == 0 {
+		return
+	}
+	// The twin's copy has often been checked meanwhile.
+	lot := slices.DeleteFunc(c.waiting, func(it item) bool { return !g.needsCheck(it) })
+	*c = checks{running: len(lot) > 0}
+	if !c.running {
+		return
+	}
+	g.cfg.Jobs.Beside(func() func() {
+		forged := check(g.cfg.ChainID, g.cfg.Verifier, lot)
+		return func() {
+			c.running = false
+			g.open(lot, forged)
 		}
-		if a.message == nil {
-			continue
-		}
-		if a.serve != 0 {
-			g.collect(now, a.bulletin, a.serve)
-		}
-		if s, stamp := a.sender, a.bulletin.Stamp; s.isNew(stamp) {
-			at, _ := slices.BinarySearch(s.stamps, stamp)
-			if at < len(s.stamps) {
-				a.message.Status = nil // a newer one has come
+	})
+}
+
+// check verifies each signature once, and decodes the bulletins. It runs beside the deciding loop.
+func check(chainID chain.Hash, verifier chain.Verifier, lot []item) (forged []bool) {
+	var claims []chain.Claim
+	known, claimOf := make(map[chain.Claim]int, len(lot)), make([]int, len(lot))
+	for i := range lot {
+		claim := lot[i].claim(chainID)
+		at, repeated := known[claim]
+		if !repeated {
+			at, known[claim], claims = len(claims), len(claims), append(claims, claim)
+			if b, status := lot[i].bulletin, new(wire.Status); b != nil && codec.Decode(b.Status, status) == nil && status.Stamp == b.Stamp {
+				lot[i].status = status
 			}
-			s.stamps = slices.Insert(s.stamps, at, stamp)
-			s.stamps = slices.Delete(s.stamps, 0, max(len(s.stamps)-stampsKept, 0))
-			opened = append(opened, Opened{s.key, a.message})
+		}
+		claimOf[i] = at
+	}
+	bad := make([]bool, len(claims))
+	for _, at := range verifier.Forged(claims) {
+		bad[at] = true
+	}
+	for _, at := range claimOf {
+		forged = append(forged, bad[at])
+	}
+	return forged
+}
+
+// open acts on a checked lot. A collector checks all that it passes on, so a forgery is the fault of the link that brought it.
+func (g *Gatherer) open(lot []item, forged []bool) {
+	for i, it := range lot {
+		switch {
+		case forged[i] && !g.forgers.Has(g.now(), it.link.key):
+			g.forgers.Add(g.now(), it.link.key, forgersBarredFor)
+			g.cfg.Complain(it.link.key, errors.New("a vote, a bulletin or a run is not signed by its sender"))
+		case forged[i] || !g.needsCheck(it):
+		case it.run != nil:
+			it.from.checked.spend(g.now(), checkCost)
+			g.openRun(it)
+		case it.bulletin == nil:
+			// The second value often comes after its height, whose tally would not see it.
+			if rival := it.from.keep(it.vote); rival != nil {
+				g.cfg.Accuse(it.from.key, *rival, it.vote)
+			}
+			g.cfg.Table.NoteVote(it.from.key, it.vote.Position)
+			g.pass(it, wire.News{Votes: []chain.Vote{it.vote}})
+		case it.status != nil:
+			it.from.stamp = it.bulletin.Stamp
+			// A newer one may have come straight.
+			p := g.cfg.Table.Get(it.from.key)
+			it.straight = it.straight || (p != nil && p.Status.Stamp >= it.status.Stamp)
+			g.pass(it, wire.News{Status: it.status})
+		default:
+			it.from.checked.spend(g.now(), it.units()*checkCost)
 		}
 	}
-	return opened, forgers
+	g.sendDueBundles()
+}
+
+func (g *Gatherer) pass(it item, news wire.News) {
+	it.from.checked.spend(g.now(), it.units()*checkCost)
+	g.collect(it)
+	if !it.straight {
+		g.cfg.Deliver(it.from.key, news.Alone())
+	}
 }

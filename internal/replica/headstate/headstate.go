@@ -70,7 +70,9 @@ func (m *Machine) RestsAt(tip chain.BatchRef) bool { return !m.moving && m.at ==
 func (m *Machine) RestsAtHead() bool { return m.RestsAt(m.cfg.Chain.Head().Tip) }
 
 // Near reports that the last move ended within a few batches of a tip.
-func (m *Machine) Near(tip chain.BatchRef) bool { return m.arrived+peers.Slack >= tip.Seq }
+func (m *Machine) Near(tip chain.BatchRef) bool {
+	return m.arrived+m.cfg.Chain.Tempo().In(peers.InStepFor) >= tip.Seq
+}
 
 // Found says that the store has loaded a state of its own, after the batch with this number.
 func (m *Machine) Found(seq uint64) { m.at, m.arrived = chain.BatchRef{}, seq }

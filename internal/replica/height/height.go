@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/proposals"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -35,9 +36,11 @@ type State struct {
 	Set       *chain.Set
 	// Began is when this node entered the height, and RoundBegan the present round.
 	Began, RoundBegan chain.Time
-	Due               chain.Time
-	Tally             *consensus.Tally
-	Evidence          *evidence.Book
+	// A batch is Due whether or not payments wait. Any that do call for it once the height Opens.
+	Opens, Due chain.Time
+	Pause      pace.Pause
+	Tally      *consensus.Tally
+	Evidence   *evidence.Book
 	// Rounds is nil at a fork block, which is then the OnlyBlock that is valid.
 	Rounds    *consensus.Machine
 	OnlyBlock chain.Header
@@ -74,12 +77,12 @@ func (s *State) CountOwn(self chain.Key, vote chain.Vote) {
 }
 
 // Next returns the state in which the height after the head begins. The caller adds its Rounds and its Evidence.
-func (c *Current) Next(due chain.Time) *State {
+func (c *Current) Next(opens, due chain.Time) *State {
 	head := c.Chain.Head()
-	h := &State{Number: head.Height + 1, parent: head, SetCursor: head.Cursor, Due: due, Began: c.Now(), RoundBegan: c.Now()}
+	h := &State{Number: head.Height + 1, parent: head, SetCursor: head.Cursor, Opens: opens, Due: due, Began: c.Now(), RoundBegan: c.Now()}
 	if head.Fork < c.Fork() {
 		h.OnlyBlock = c.ForkBlock()
-		h.SetCursor, h.Due = h.OnlyBlock.SetCursor, c.Now()
+		h.SetCursor, h.Opens, h.Due = h.OnlyBlock.SetCursor, c.Now(), c.Now()
 	}
 	h.Set = c.Anchor.SetAt(h.SetCursor)
 	h.Tally = consensus.NewTally(h.Set)

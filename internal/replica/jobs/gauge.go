@@ -11,7 +11,7 @@ const (
 	// A job is late after half of what voters give a proposer, which must sync its batch and then its signing record.
 	lateAfter = 500 * time.Millisecond
 	// A spell of late jobs counts once it has lasted so long. A pause makes all jobs late, but only for an instant.
-	slowAfter = 250 * time.Millisecond
+	slowAfter = 100 * time.Millisecond
 	// A spell ends when none has been late for two blocks' time.
 	calmAfter = 2 * time.Second
 )

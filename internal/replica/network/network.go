@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -53,13 +54,19 @@ type Config struct {
 	SetAt func(cursor uint64) *chain.Set
 	// LeaversSince is as in anchor.Log.
 	LeaversSince func(cursor uint64) []chain.Key
-	// Round describes the present round, and Seed draws its collectors.
-	Round func() Round
-	Seed  func() chain.Hash
+	// Allows reports that the anchor's log has switched a version on.
+	Allows func(release.Protocol) bool
+	// Round describes the present round, and Status this node.
+	Round  func() Round
+	Status func() *wire.Status
 	// Greet is called for a peer that has come up.
 	Greet func(*Peer)
 	// Deliver takes a message that came through others.
 	Deliver func(from chain.Key, m *wire.Message)
+	// Count takes the votes of a validator that is not up, which collectors may still bring.
+	Count func(*Peer, []chain.Vote)
+	// Accuse is as in gather.Config.
+	Accuse func(voter chain.Key, first, second chain.Vote)
 	// Resend says that collectors may have lost what this node sent.
 	Resend func()
 }
@@ -68,8 +75,11 @@ type Config struct {
 type Round struct {
 	Set    *chain.Set
 	Height chain.Height
+	Number chain.Round
 	// Began is when it began, or when its block was due if that is later.
 	Began chain.Time
+	// OpensFork says that it is for a fork block, or for the block after one.
+	OpensFork bool
 }
 
 // Cursors name the sets to keep links to. The newest comes first, since it has each key's newest address.
@@ -77,12 +87,14 @@ type Cursors [6]uint64
 
 // A Network routes messages.
 type Network struct {
+	// Gatherer takes the messages that are about collectors.
+	Gatherer *gather.Gatherer
+
 	cfg       Config
 	self      chain.Key
 	peers     map[chain.Key]*Peer
 	connected []*Peer
 	overlay   *overlay.Overlay
-	gatherer  *gather.Gatherer
 
 	// wanted are the members of the sets at cursors, as of connectedAt.
 	wanted      map[chain.Key]bool
@@ -93,29 +105,29 @@ type Network struct {
 	members, upstreams []chain.Validator
 	listed, inMesh     bool
 	// followed are the cursors of the sets whose stake the table counts.
-	followed *Cursors
-	// gathered says that this node has lately sent by way of collectors.
-	member, joining, gathered bool
+	followed        *Cursors
+	member, joining bool
+	// late says that collectors have had their time at the height lateAt.
+	late   bool
+	lateAt chain.Height
 }
 
 // New returns a network with no links.
 func New(cfg Config) *Network {
-	dice := rand.New(rand.NewPCG(cfg.Table.Draw(), 0))
-	return &Network{
-		cfg: cfg, self: cfg.Key.Public(), peers: map[chain.Key]*Peer{},
-		overlay: overlay.New(overlay.Config{ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, Dice: dice, Boot: cfg.Boot}),
-		gatherer: gather.New(gather.Config{
-			ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier,
-			Serves: func(key chain.Key) bool { return cfg.Table.Serves(cfg.Table.Get(key)) },
-		}),
-	}
+	n := &Network{cfg: cfg, peers: map[chain.Key]*Peer{}}
+	n.Rekey()
+	return n
 }
 
 // Rekey follows a change of the node's key. Its peers stay until their links end.
 func (n *Network) Rekey() {
-	fresh := New(n.cfg)
-	fresh.peers, fresh.connected = n.peers, n.connected
-	*n = *fresh
+	cfg := n.cfg
+	dice := rand.New(rand.NewPCG(cfg.Table.Draw(), 0))
+	*n = Network{
+		cfg: cfg, self: cfg.Key.Public(), peers: n.peers, connected: n.connected,
+		overlay: overlay.New(overlay.Config{ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, Dice: dice, Boot: cfg.Boot}),
+	}
+	n.Gatherer = n.newGatherer(dice)
 }
 
 func (n *Network) now() chain.Time { return n.cfg.Clock.Now() }
@@ -128,7 +140,7 @@ func (n *Network) Want(cursors Cursors, former []uint64) {
 	n.cursors, n.former, n.wanted, n.member = cursors, former, map[chain.Key]bool{}, false
 	var others []chain.Validator
 	for _, cursor := range cursors {
-		for _, v := range n.cfg.SetAt(cursor).Members() {
+		for _, v := range n.cfg.SetAt(cursor).Seated() {
 			if v.Key == n.self {
 				n.member = true
 			} else if !n.wanted[v.Key] {
@@ -138,7 +150,7 @@ func (n *Network) Want(cursors Cursors, former []uint64) {
 		}
 	}
 	n.members, n.listed = others, false
-	n.gatherer.Want(others)
+	n.Gatherer.Want(others)
 	n.drop(n.overlay.Want(n.now(), others, n.member))
 }
 
@@ -177,7 +189,7 @@ func (n *Network) formerMembers() (members []chain.Validator) {
 		}
 	}
 	for _, cursor := range n.former {
-		for _, v := range n.cfg.SetAt(cursor).Members() {
+		for _, v := range n.cfg.SetAt(cursor).Seated() {
 			list(v.Key)
 		}
 		// Some may have had their seats only in discarded blocks.
@@ -211,14 +223,14 @@ func (n *Network) Joining() bool { return n.joining }
 
 // Step does what is due for messages that go through others. stalled says that blocks are late.
 func (n *Network) Step(stalled bool) {
-	n.drop(n.overlay.Tick(n.now(), stalled))
+	n.drop(n.overlay.Tick(n.now(), stalled && n.reliesOnEnvelopes()))
 	n.stepGatherer()
 }
 
 // Up notes a new link.
 func (n *Network) Up(key chain.Key) {
 	n.overlay.LinkUp(n.now(), key)
-	n.gatherer.LinkUp(key)
+	n.Gatherer.LinkUp(key)
 	n.up(key, false)
 }
 
@@ -236,6 +248,7 @@ func (n *Network) up(key chain.Key, indirect bool) {
 // Down notes a lost link.
 func (n *Network) Down(key chain.Key) {
 	n.overlay.LinkDown(n.now(), key)
+	n.Gatherer.LinkDown(key)
 	p := n.peers[key]
 	if p == nil {
 		return

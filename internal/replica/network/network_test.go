@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -73,7 +74,7 @@ func newCluster(links ...[2]int) *cluster {
 			ChainID: world.ID, Key: statement.Local(world.Key(i)), Verifier: keys.Verifier{}, Links: sockets{n}, Clock: &c.clock, Jobs: c.Runner,
 			Table: peers.New(world.Key(i).Public(), &c.clock, uint64(i)), Log: slog.New(slog.DiscardHandler),
 			SetAt: func(uint64) *chain.Set { return set }, Round: func() Round { return Round{Set: set} },
-			Greet: func(*Peer) {}, Deliver: n.receive, Boot: uint64(70 + i),
+			Allows: func(release.Protocol) bool { return true }, Greet: func(*Peer) {}, Deliver: n.receive, Boot: uint64(70 + i),
 		})
 		n.Want(Cursors{}, nil)
 		n.Link(true, nil)

@@ -25,27 +25,21 @@ func (n *Network) Send(to chain.Key, m *wire.Message) {
 
 // Broadcast reaches every peer, linked or not. Followers get only reports, since the tree brings them the rest.
 func (n *Network) Broadcast(m *wire.Message) {
-	switch {
-	case n.postBulletin(m):
-	case m.Report != nil || !slices.ContainsFunc(n.connected, (*Peer).follows):
+	if m.Report != nil || !slices.ContainsFunc(n.connected, (*Peer).follows) {
 		n.cfg.Links.Broadcast(m)
-	default:
-		var links []chain.Key
-		for _, p := range n.connected {
-			if !p.Indirect && !p.follows() {
-				links = append(links, p.Key)
-			}
-		}
-		n.cfg.Links.SendAll(links, m)
+	} else {
+		n.sendWhere(m, func(p *Peer) bool { return !p.follows() })
 	}
 	n.sendOnceSigned(n.overlay.Broadcast(n.now(), m))
 }
 
 // SendToLinks reaches followers too, and no peer that is heard through others.
-func (n *Network) SendToLinks(m *wire.Message) {
+func (n *Network) SendToLinks(m *wire.Message) { n.sendWhere(m, func(*Peer) bool { return true }) }
+
+func (n *Network) sendWhere(m *wire.Message, wants func(*Peer) bool) {
 	var links []chain.Key
 	for _, p := range n.connected {
-		if !p.Indirect {
+		if !p.Indirect && wants(p) {
 			links = append(links, p.Key)
 		}
 	}

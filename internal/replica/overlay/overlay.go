@@ -66,8 +66,8 @@ type Overlay struct {
 	unlinked   []*validator
 	total      chain.Stake
 
-	stamp  wire.Stamp
-	probed chain.Time
+	stamp             wire.Stamp
+	probed, sentToAll chain.Time
 	// alarm is how far the way has been widened, last at raised. The chain last stood still at stalled.
 	alarm           int
 	raised, stalled chain.Time
@@ -165,6 +165,17 @@ func (o *Overlay) LinkDown(now chain.Time, key chain.Key) {
 func (o *Overlay) Indirect(key chain.Key) bool {
 	v := o.find(key)
 	return v != nil && v.indirect
+}
+
+// HeardOf takes a sign of life that collectors have brought, if the validator has had no link for some time.
+// It reports that the validator is reached indirectly from now on.
+func (o *Overlay) HeardOf(now chain.Time, key chain.Key, unlinkedFor time.Duration) (arrived bool) {
+	v := o.find(key)
+	if v == nil || o.linked[key] || now.Sub(v.unlinkedAt) < unlinkedFor {
+		return false
+	}
+	arrived, v.indirect, v.heard = !v.indirect, true, now
+	return arrived
 }
 
 // Tick takes the time, and whether the chain is overdue. It returns the indirect validators that have fallen silent.

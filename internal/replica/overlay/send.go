@@ -27,11 +27,11 @@ func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Ho
 		payments = &piece.Handed
 	}
 	if len(*payments) == 0 {
-		return o.seal(now, o.find(to), m)
+		return o.seal(now, o.find(to), m, everyone)
 	}
 	for some := range chain.ListPieces(*payments, paymentsAnEnvelope) {
 		*payments = some
-		hops = append(hops, o.seal(now, o.find(to), &piece)...)
+		hops = append(hops, o.seal(now, o.find(to), &piece, everyone)...)
 	}
 	return hops
 }
@@ -39,6 +39,13 @@ func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Ho
 // Broadcast returns the hops that take a message to the validators that have no link. If none
 // is known to be alive, only a status goes now and then, to find out.
 func (o *Overlay) Broadcast(now chain.Time, m *wire.Message) []Hop {
+	return o.BroadcastWhere(now, m, everyone)
+}
+
+func everyone(chain.Key) bool { return true }
+
+// BroadcastWhere leaves out those that get the message another way, except now and then, so that the ways to them stay known.
+func (o *Overlay) BroadcastWhere(now chain.Time, m *wire.Message, wants func(chain.Key) bool) []Hop {
 	// A message with no status or report is a shard. The addressee pulls the whole batch from a neighbour instead.
 	if (m.Status == nil && m.Report == nil) || len(o.unlinked) == 0 {
 		return nil
@@ -49,15 +56,18 @@ func (o *Overlay) Broadcast(now chain.Time, m *wire.Message) []Hop {
 		}
 		o.probed, m = now, wire.News{Status: m.Status, Votes: m.Votes}.Alone()
 	}
+	if now.Sub(o.sentToAll) >= probeEvery {
+		o.sentToAll, wants = now, everyone
+	}
 	if m.Weight() > maxContent {
 		bare := *m
 		bare.Batch, bare.Shard = nil, nil
 		m = &bare
 	}
-	return o.seal(now, nil, m)
+	return o.seal(now, nil, m, wants)
 }
 
-func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
+func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message, wants func(chain.Key) bool) []Hop {
 	if !o.member || len(o.links) == 0 || m.Weight() > maxContent {
 		return nil
 	}
@@ -66,6 +76,9 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1 && !bulky}
 	var toward []*validator
 	for _, v := range o.unlinked {
+		if !wants(v.key) {
+			continue
+		}
 		if v.indirect || now.Sub(v.unlinkedAt) >= max(linkGrace, o.linkingTime()) {
 			e.For = append(e.For, wire.TagOf(v.key))
 		}

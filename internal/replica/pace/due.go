@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // A round waits a second for its proposal. These say how much of that may have
@@ -56,10 +57,24 @@ type Start struct {
 	HeadBegan chain.Time
 	// TipHeld says that this node and a quorum could check a fresh batch.
 	TipHeld bool
+	// MayRest says that all voters would wait for a proposer that rests.
+	MayRest bool
+}
+
+// rests reports that the head's batch was empty, so that the next comes at the idle pace unless payments call for it.
+func (s Start) rests() bool { return s.MayRest && s.Unpaid && !s.PaymentsOverdue() }
+
+// Opens returns the first time at which payments call for the height's batch. That is when it is due, unless the chain rests.
+func (s Start) Opens() chain.Time {
+	due, _ := s.Times()
+	return min(due, s.usualDue())
 }
 
 // Times returns when the height's block is due, and the time from which the deadlines of its round 0 count.
 func (s Start) Times() (due, firstRound chain.Time) {
+	if s.rests() {
+		s.Interval = Idle(s.Interval)
+	}
 	latest := s.latestDue()
 	due = min(s.usualDue(), latest)
 	if s.Carrying || (s.SameTip && s.TipHeld) {
@@ -68,6 +83,25 @@ func (s Start) Times() (due, firstRound chain.Time) {
 	// By a proposer's slower clock the batch can be due up to a whole interval from now.
 	slowest := min(s.Now.Add(s.Interval), latest)
 	return due, max(due, slowest.Add(-headStart))
+}
+
+// A Pause is the start of a height, in which validators may have nothing to say. It is zero if the block follows at once.
+type Pause struct {
+	// It ends at Due by this node's clock, and is Over by every clock.
+	Due, Over chain.Time
+}
+
+// Pause returns the height's.
+func (s Start) Pause() Pause {
+	length := s.Interval
+	if s.rests() || s.PaymentsOverdue() {
+		length = Idle(s.Interval)
+	}
+	if length <= peers.Pulse {
+		return Pause{}
+	}
+	due, _ := s.Times()
+	return Pause{due, s.Now.Add(length)}
 }
 
 func (s Start) usualDue() chain.Time {

@@ -37,6 +37,27 @@ func TestWhenABlockIsDue(t *testing.T) {
 	}
 }
 
+func TestAChainRestsAfterAnEmptyBatch(t *testing.T) {
+	const now, quick = 100_230, 100 * time.Millisecond
+	paid, empty := Head{TipTime: 100_200}, Head{TipTime: 100_200, Unpaid: true}
+	for name, c := range map[string]struct {
+		start      Start
+		opens, due chain.Time
+	}{
+		"not after payments":       {Start{Head: paid, Interval: quick, MayRest: true}, 100_300, 100_300},
+		"until the next second":    {Start{Head: empty, Interval: quick, MayRest: true}, 100_300, 101_000},
+		"with no interval too":     {Start{Head: empty, MayRest: true}, now, 101_000},
+		"not beside older builds":  {Start{Head: empty, Interval: quick}, 100_300, 100_300},
+		"no longer on a slow one":  {Start{Head: empty, Interval: 4 * time.Second, MayRest: true}, 104_000, 104_000},
+		"not after a hostile turn": {Start{Head: empty, Interval: quick, MayRest: true, HeadBegan: now - 3000}, now, now},
+	} {
+		c.start.Now = now
+		if due, _ := c.start.Times(); c.start.Opens() != c.opens || due != c.due {
+			t.Errorf("%s: opens at %d, and is due at %d; want %d and %d", name, c.start.Opens(), due, c.opens, c.due)
+		}
+	}
+}
+
 func TestWhatAHeadBrought(t *testing.T) {
 	full, empty := chain.BatchHeader{Seq: 1, Count: 3, Time: 7}, chain.BatchHeader{Seq: 1, Time: 8}
 	for name, c := range map[string]struct {

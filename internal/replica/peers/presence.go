@@ -2,13 +2,21 @@ package peers
 
 import (
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
-// Slack is how many blocks or batches a status may trail by and still be in step.
-const Slack = 2
+// InStepFor is how far a node may trail the chain, and still be in step.
+const InStepFor = 2 * time.Second
+
+// SetTempo takes the chain's.
+func (t *Table) SetTempo(tempo chainstate.Tempo) { t.tempo = tempo }
+
+// Slack is how many batches a status may trail by and still be in step.
+func (t *Table) Slack() uint64 { return t.tempo.In(InStepFor) }
 
 // Progress is how far this node has got, for peers to be measured against.
 type Progress struct {
@@ -40,8 +48,8 @@ func (t *Table) Presence(key chain.Key, own Progress) Presence {
 		return Gone
 	}
 	s := &p.Status
-	cold := s.Held+Slack < own.Held && s.Held+Slack < t.QuorumHeld(own)
-	if !s.Voting || s.Fork != own.Fork || s.Height+Slack < own.Height || cold {
+	cold := s.Held+t.Slack() < own.Held && s.Held+t.Slack() < t.QuorumHeld(own)
+	if !s.Voting || s.Fork != own.Fork || s.Height+t.tempo.BlocksIn(InStepFor) < own.Height || cold {
 		return Lagging
 	}
 	return InStep
@@ -63,13 +71,15 @@ func (t *Table) Reached(set *chain.Set, fork chain.Fork, enough func(chain.Stake
 
 // QuorumHeld returns the highest batch that a quorum could vote on at once.
 func (t *Table) QuorumHeld(own Progress) uint64 {
-	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, func(s *wire.Status) uint64 { return s.Held })
+	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, heldBy)
 }
+
+func heldBy(s *wire.Status) uint64 { return s.Held }
 
 // AnyLacks reports that some validator which can vote says that it is far short of a batch.
 func (t *Table) AnyLacks(own Progress, seq uint64) bool {
 	return slices.ContainsFunc(t.connected, func(p *Peer) bool {
 		s := &p.Status
-		return t.Live(p) && s.Voting && s.Fork == own.Fork && s.Held+Slack < seq && own.Set.Has(p.Key)
+		return t.Live(p) && s.Voting && s.Fork == own.Fork && s.Held+t.Slack() < seq && own.Set.Has(p.Key)
 	})
 }

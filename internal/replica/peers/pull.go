@@ -65,6 +65,11 @@ func (q *Request) FirstSource() *Peer {
 
 func (q *Request) guessedLast() bool { return q.last != nil && q.guessed }
 
+// lostItsSource reports that the one peer that was asked has since been found silent.
+func (q *Request) lostItsSource(now chain.Time) bool {
+	return len(q.sources) == 1 && now < q.next && q.sources[0].silence.missedAt > q.askedAt
+}
+
 // Spoiled says that the answer was wrong, so that the next peer is asked at once.
 func (q *Request) Spoiled(now chain.Time) {
 	for _, p := range q.sources {
@@ -137,7 +142,7 @@ func (t *Table) try(q *Request, from Sources) bool {
 	}
 	switch {
 	case hurry:
-	case refused:
+	case refused, q.lostItsSource(now):
 		q.next = now
 	case !t.clock.Reached(q.next) || !t.clock.Reached(q.lookAgain):
 		return false
@@ -242,9 +247,9 @@ func (t *Table) AskAnHonestOne(q *Request, set *chain.Set, want wire.Want, match
 	}
 }
 
-// PassedOver reports that a peer has lately failed to send what it claimed to have.
+// PassedOver reports that a peer has lately failed to send what it claimed to have, or has missed its pulse.
 func (t *Table) PassedOver(p *Peer) bool {
-	return t.clock.Now() < max(p.passedOverUntil, p.doubtedUntil)
+	return p.silence.missedAt != 0 || t.clock.Now() < max(p.passedOverUntil, p.doubtedUntil)
 }
 
 // Pick draws by stake from the serving peers that match, or returns nil. Guests come

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 const (
@@ -49,6 +50,7 @@ type Peer struct {
 	silentAt chain.Time
 	// sentAtTotal is the gauge's total after its last bytes.
 	sentAtTotal int64
+	silence     silence
 }
 
 // A Table holds the linked peers, and the validators that once were.
@@ -67,8 +69,11 @@ type Table struct {
 	widenedUntil chain.Time
 	flight       flight
 	gauge        gauge
+	tempo        chainstate.Tempo
 	slow         bool
 	swamped      bool
+	listening    listening
+	probation    probation
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.
@@ -76,6 +81,7 @@ func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
 	return &Table{
 		self: self, clock: clock, dice: rand.New(rand.NewPCG(seed, 0)), byKey: map[chain.Key]*Peer{},
 		flight: flight{room: leastRoom, open: map[*Request]*Peer{}, owed: map[*Peer]int{}}, gauge: gauge{slowness: 1},
+		probation: newProbation(),
 	}
 }
 
@@ -83,14 +89,15 @@ func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
 func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p := t.byKey[key]
 	if p == nil {
-		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}}
+		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}, silence: newSilence()}
 		t.byKey[key] = p
 	}
 	if !p.Up {
 		t.connected = append(t.connected, p)
 		p.Voted = t.clock.Now()
 	}
-	p.Up, p.Indirect, p.Heard = true, indirect, t.clock.Now()
+	p.Up, p.Indirect = true, indirect
+	t.hear(p)
 	p.Link++
 	return p
 }
@@ -114,7 +121,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	if p == nil || !p.Up {
 		return nil
 	}
-	p.Heard = t.clock.Now()
+	t.hear(p)
 	if status != nil {
 		p.Status, p.HasStatus, p.StatusAt = *status, true, p.Heard
 		if status.Voting {
@@ -128,6 +135,13 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 		}
 	}
 	return p
+}
+
+// NoteVote raises a peer's status to the height that a vote shows it to have reached. Collectors bring votes more often than statuses.
+func (t *Table) NoteVote(from chain.Key, at chain.Position) {
+	if p := t.byKey[from]; p != nil && p.HasStatus && p.Status.Fork == at.Fork && at.Height > 0 && p.Status.Height < at.Height-1 {
+		p.Status.Height, p.Status.Wish, p.Status.Valid = at.Height-1, 0, 0
+	}
 }
 
 // Follow names the sets whose stake counts. A peer in none of them is a guest.

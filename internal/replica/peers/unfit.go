@@ -1,15 +1,8 @@
 package peers
 
-import (
-	"time"
+import "harbor.example/kestrel/chain"
 
-	"harbor.example/kestrel/chain"
-)
-
-// silentAfter is one missed heartbeat.
-const silentAfter = 1500 * time.Millisecond
-
-// SetSlow says whether this node's own disk or cores are too slow, as its status tells others.
+// SetSlow says whether this node should be passed over, as its status tells others.
 func (t *Table) SetSlow(slow bool) { t.slow = slow }
 
 // SaysSlow returns a node's own word on that.
@@ -37,11 +30,10 @@ func (t *Table) Swamped(key chain.Key) bool {
 // to them. Only its own word counts, so a liar can give up nothing but its own turns and senders, as it could by leaving.
 func (t *Table) Excused(set *chain.Set, key chain.Key) bool { return t.standsOut(set, key, t.SaysSlow) }
 
-// Silent reports that a validator has missed a heartbeat while a quorum has not, so the fault is not with this node's link.
+// Silent reports that a validator is unheard, or has only just returned, while a quorum is heard. So the fault is not with this node's link.
 func (t *Table) Silent(set *chain.Set, key chain.Key) bool {
 	return t.standsOut(set, key, func(key chain.Key) bool {
-		p := t.byKey[key]
-		return key != t.self && (p == nil || (!p.Indirect && t.clock.Reached(p.Heard.Add(silentAfter))))
+		return t.Unheard(key) || (key != t.self && t.clock.Now() < t.byKey[key].silence.heldUntil)
 	})
 }
 
@@ -49,6 +41,6 @@ func (t *Table) Silent(set *chain.Set, key chain.Key) bool {
 func (t *Table) standsOut(set *chain.Set, key chain.Key, faulty func(chain.Key) bool) bool {
 	return faulty(key) && set.IsQuorum(set.StakeOf(func(other chain.Key) bool {
 		p := t.byKey[other]
-		return !faulty(other) && (other == t.self || (t.Live(p) && p.Status.Voting))
+		return !faulty(other) && (other == t.self || (t.Live(p) && p.Status.Voting && p.silence.missedAt == 0))
 	}))
 }

@@ -26,6 +26,8 @@ type Proposal struct {
 	Hash chain.Hash
 	// Fresh says that it brings a new batch.
 	Fresh bool
+	// PassedOn says that this node has sent it along its tracks.
+	PassedOn bool
 	// Review is whether the block can follow the head, with sound evidence.
 	Review    consensus.Verdict
 	reviewing bool
@@ -73,6 +75,9 @@ type Config struct {
 type Table struct {
 	cfg  Config
 	kept map[chain.Position]*Proposal
+	// early were last heard again with the head at earlyAt.
+	early   map[chain.Key][]wire.Round
+	earlyAt chain.Height
 }
 
 // A Proposer is whose turn it is.
@@ -83,7 +88,9 @@ type Proposer struct {
 }
 
 // New returns an empty table.
-func New(cfg Config) *Table { return &Table{cfg: cfg, kept: map[chain.Position]*Proposal{}} }
+func New(cfg Config) *Table {
+	return &Table{cfg: cfg, kept: map[chain.Position]*Proposal{}, early: map[chain.Key][]wire.Round{}}
+}
 
 // At returns nil if none is kept.
 func (t *Table) At(at chain.Position) *Proposal { return t.kept[at] }

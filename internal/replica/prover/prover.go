@@ -5,6 +5,7 @@ package prover
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -22,8 +23,12 @@ const (
 	repeatAfter = 1250 * time.Millisecond
 	// urgentRetry is shorter than a block, since the last moment before a deadline may hold none.
 	urgentRetry = 200 * time.Millisecond
-	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them.
-	shortProof = 8
+	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them. They last through an election.
+	shortProof = 32
+	// mostAhead is how many short proofs a node sends while it awaits the answer to another, which takes longer than a block.
+	mostAhead = 3
+	// backlogPerTurn is how many unanchored blocks make turns come one block further apart.
+	backlogPerTurn = 8
 	// slowProof is the time from which a proof twice as long could time out.
 	slowProof = Timeout / 2
 )
@@ -36,6 +41,8 @@ type View struct {
 	Head, Checkpoint chain.Height
 	// Urgent says that a fork block is not anchored, or that a deadline is near.
 	Urgent bool
+	// PerSecond is how many blocks a second have lately come.
+	PerSecond int
 	// Rota returns the validators in the order drawn for a turn. One may come up several times.
 	Rota func(turn uint64) chain.Rota
 	// Present reports that a validator could take its turn.
@@ -46,15 +53,22 @@ type View struct {
 type Range struct {
 	From  chain.Height
 	Limit int
+	// Ahead says that another proof is on its way. Only that one's answer counts, since the next block's proofs cover this one.
+	Ahead bool
 }
 
 // A Prover serves one fork, and its zero value is ready. Each Range that it returns
-// must be answered by Accepted, Failed or Skipped before it returns another.
+// must be answered by Accepted, Failed or Skipped, or by AheadEnded if it is Ahead.
 type Prover struct {
 	sending Range
 	turn    turn
+	// ahead counts the open proofs that are Ahead, and aheadOf is the last head that was looked at for one.
+	ahead   int
+	aheadOf chain.Height
 	// headSince is when the turn's head came.
 	headSince chain.Time
+	// forgotten says that the anchor has a new leader, which no turn has served yet.
+	forgotten bool
 	// failed is when this node's latest proof was lost, refused or cut short, or 0.
 	failed   chain.Time
 	cutShort bool
@@ -78,8 +92,11 @@ type turn struct {
 func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	more := p.more
 	p.more = false
-	if p.sending != (Range{}) || v.Head <= v.Checkpoint {
+	if v.Head <= v.Checkpoint {
 		return Range{}, math.MaxInt64
+	}
+	if p.sending != (Range{}) {
+		return p.sendAhead(v), math.MaxInt64
 	}
 	if v.Head != p.turn.head {
 		p.headSince = v.Now
@@ -93,8 +110,9 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	if now == p.turn && !more && !retries {
 		return Range{}, wake
 	}
-	p.turn, p.failed, p.cutShort = now, 0, false
-	if !more && !p.isMine(v) {
+	isSkipped := now.repeats == 0 && !retries && p.skips(v)
+	p.turn, p.failed, p.cutShort, p.forgotten = now, 0, false, false
+	if !more && (isSkipped || !isMine(v, now)) {
 		return Range{}, wake
 	}
 	if !more && (p.proved >= v.Head || v.Head <= v.Checkpoint+chain.Height(min(shortProof, p.limit))) {
@@ -106,10 +124,40 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	return p.sending, wake
 }
 
-// isMine reports whether this node proves in the present turn. A follower does when the validators are gone.
-func (p *Prover) isMine(v *View) bool {
+// sendAhead takes the turn of a new block at once, if its proof is short.
+func (p *Prover) sendAhead(v *View) Range {
+	count := int(v.Head - v.Checkpoint)
+	if v.Head <= max(p.turn.head, p.aheadOf) || p.ahead == mostAhead || count > min(shortProof, p.sending.Limit) {
+		return Range{}
+	}
+	p.aheadOf = v.Head
+	isSkipped := p.skips(v)
+	p.forgotten = false
+	if isSkipped || !isMine(v, turn{head: v.Head}) {
+		return Range{}
+	}
+	p.ahead++
+	return Range{From: v.Checkpoint + 1, Limit: count, Ahead: true}
+}
+
+// AheadEnded takes the end of a proof that was Ahead. One that the anchor accepted, up to a height, has taken that block's turn.
+func (p *Prover) AheadEnded(now chain.Time, accepted chain.Height) {
+	p.ahead--
+	if accepted > p.turn.head {
+		p.turn, p.headSince = turn{head: accepted}, now
+	}
+}
+
+// skips spaces turns out, up to a second apart, as the backlog makes each proof longer. Otherwise an anchor that is slow would get ever more bytes.
+func (p *Prover) skips(v *View) bool {
+	apart := max(min(int(v.Head-v.Checkpoint)/backlogPerTurn, v.PerSecond), 1)
+	return !v.Urgent && !p.forgotten && v.Head%(1<<(bits.Len(uint(apart))-1)) != 0 // nodes that differ a little still share some turns
+}
+
+// isMine reports whether this node proves in a turn. A follower does when the validators are gone.
+func isMine(v *View, t turn) bool {
 	var before []chain.Key
-	for _, key := range v.Rota(uint64(p.turn.head) + p.turn.repeats<<40) {
+	for _, key := range v.Rota(uint64(t.head) + t.repeats<<40) {
 		if key == v.Self {
 			break
 		}
@@ -120,6 +168,20 @@ func (p *Prover) isMine(v *View) bool {
 		}
 	}
 	return true
+}
+
+// Answered takes the outcome of a proof of the first count blocks of a range.
+func (p *Prover) Answered(blocks Range, count int, now chain.Time, took time.Duration, accepted bool) {
+	switch {
+	case blocks.Ahead && accepted:
+		p.AheadEnded(now, blocks.From+chain.Height(count)-1)
+	case blocks.Ahead:
+		p.AheadEnded(now, 0)
+	case accepted:
+		p.Accepted(count, took)
+	default:
+		p.Failed(now, count, took)
+	}
 }
 
 // Accepted takes the news that the anchor accepted count blocks of the range.
@@ -146,6 +208,9 @@ func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
 		p.proved, p.outage = 0, took < Timeout
 	}
 }
+
+// Forget takes the news that the anchor has lost what it accepted, and so begins the head's turn again.
+func (p *Prover) Forget() { p.proved, p.turn, p.aheadOf, p.forgotten = 0, turn{}, 0, true }
 
 // Skipped takes the news that the node has no certificates for the range.
 func (p *Prover) Skipped() { p.sending = Range{} }

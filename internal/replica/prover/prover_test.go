@@ -50,30 +50,30 @@ func TestWhoProves(t *testing.T) {
 
 func TestAFullProofIsFollowedAtOnceAndAShortOneByTheNextBlock(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 	expect(t, p, v, Range{})
 	p.Accepted(anchor.MaxProof, 0)
-	expect(t, p, v, Range{11 + anchor.MaxProof, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11 + anchor.MaxProof, Limit: anchor.MaxProof})
 	p.Accepted(5, 0)
 	blocks, wake := p.Step(v)
 	if blocks != (Range{}) || wake != v.Now.Add(repeatAfter) {
 		t.Fatalf("got %+v and a wake at %d", blocks, wake)
 	}
 	v.Head++
-	expect(t, p, v, Range{16 + anchor.MaxProof, anchor.MaxProof})
+	expect(t, p, v, Range{From: 16 + anchor.MaxProof, Limit: anchor.MaxProof})
 }
 
 func TestAProofThatANewLeaderLacksIsSentAgain(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
 	v.Head = 11
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 	p.Accepted(1, 0)
 	expect(t, p, v, Range{})
 	v.Head = 12 // with the next block
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 	p.Accepted(2, 0)
 	v.Now = v.Now.Add(repeatAfter) // or if none comes
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 }
 
 func TestAProofThatLacksCustodyIsSoonTriedAgain(t *testing.T) {
@@ -83,19 +83,19 @@ func TestAProofThatLacksCustodyIsSoonTriedAgain(t *testing.T) {
 	p.Skipped()
 	expect(t, p, v, Range{})
 	v.Now = v.Now.Add(urgentRetry)
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 }
 
 func TestSlowFailuresShortenProofsAndQuickSuccessesLengthenThem(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
 	for _, limit := range []int{128, 64, 32, 16, 8, 4, 2, 1, 1} {
-		expect(t, p, v, Range{11, limit})
+		expect(t, p, v, Range{From: 11, Limit: limit})
 		p.Failed(v.Now, limit, Timeout)
 		v.Now = v.Now.Add(repeatAfter)
 	}
-	expect(t, p, v, Range{11, 1})
+	expect(t, p, v, Range{From: 11, Limit: 1})
 	p.Accepted(1, 0)
-	expect(t, p, v, Range{12, 2})
+	expect(t, p, v, Range{From: 12, Limit: 2})
 }
 
 func TestABacklogPassesAnyLimitOnBodiesInOneTurn(t *testing.T) {
@@ -120,14 +120,14 @@ func TestABacklogPassesAnyLimitOnBodiesInOneTurn(t *testing.T) {
 func TestAnOutageIsProbedWithOneBlockAndLeavesProofsLong(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
 	for limit := anchor.MaxProof; limit > 0; limit /= 2 {
-		expect(t, p, v, Range{11, limit})
+		expect(t, p, v, Range{From: 11, Limit: limit})
 		p.Failed(v.Now, limit, 0)
 	}
 	expect(t, p, v, Range{})
 	v.Now = v.Now.Add(repeatAfter)
-	expect(t, p, v, Range{11, 1})
+	expect(t, p, v, Range{From: 11, Limit: 1})
 	p.Accepted(1, 0)
-	expect(t, p, v, Range{12, anchor.MaxProof})
+	expect(t, p, v, Range{From: 12, Limit: anchor.MaxProof})
 }
 
 func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
 		t.Fatalf("got %+v and a wake at %d", blocks, wake)
 	}
 	v.Now = wake
-	expect(t, p, v, Range{11, 1})
+	expect(t, p, v, Range{From: 11, Limit: 1})
 }
 
 // A block commits each second, and every answer takes 4 s, whatever the proof's size.
@@ -168,4 +168,59 @@ func TestALateProverCatchesUpAfterAnOutage(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANewBlockIsProvedWhileTheLastAnswerIsAwaited(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Head = 11
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
+	for count := 2; count < 2+mostAhead; count++ {
+		v.Head++
+		expect(t, p, v, Range{From: 11, Limit: count, Ahead: true})
+		expect(t, p, v, Range{})
+	}
+	v.Head++
+	expect(t, p, v, Range{})
+	p.AheadEnded(v.Now, 0)
+	expect(t, p, v, Range{From: 11, Limit: 5, Ahead: true})
+	p.AheadEnded(v.Now, v.Head)
+	p.Accepted(1, 0)
+	expect(t, p, v, Range{})
+}
+
+func TestAProofThatWasLostAheadIsSentAgainInTurn(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Head = 11
+	p.Step(v)
+	v.Head++
+	expect(t, p, v, Range{From: 11, Limit: 2, Ahead: true})
+	p.AheadEnded(v.Now, 0)
+	p.Accepted(1, 0)
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
+}
+
+func TestABacklogOfFastBlocksBringsFewerTurns(t *testing.T) {
+	for perSecond, want := range map[int]int{1: 64, 10: 8} {
+		p, v, turns := &Prover{}, viewOf(1), 0
+		for v.PerSecond = perSecond; v.Head < 564; v.Head++ {
+			if blocks, _ := p.Step(v); blocks.Limit > 0 {
+				turns++
+				p.Skipped()
+			}
+		}
+		if turns != want {
+			t.Errorf("at %d blocks a second, 64 brought %d turns", perSecond, turns)
+		}
+	}
+}
+
+func TestANewLeaderGetsEveryUnloggedBlockAtOnce(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Head, v.PerSecond = 96, 10
+	p.Step(v)
+	p.Accepted(86, 0)
+	v.Head++
+	expect(t, p, v, Range{})
+	p.Forget()
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 }

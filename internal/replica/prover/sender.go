@@ -45,6 +45,9 @@ func NewSender(cfg SenderConfig) *Sender { return &Sender{cfg: cfg} }
 // Close says that the fork has been left, so nothing more is sent or counted.
 func (s *Sender) Close() { s.closed = true }
 
+// Forget is as in Prover.
+func (s *Sender) Forget() { s.turns.Forget() }
+
 // Step starts a proof if one is due.
 func (s *Sender) Step(v *View) {
 	blocks, wake := s.turns.Step(v)
@@ -57,7 +60,7 @@ func (s *Sender) Step(v *View) {
 func (s *Sender) read(blocks Range, last chain.Height) {
 	read, count := s.cfg.Commits(blocks.From, min(blocks.Limit, int(last-blocks.From)+1))
 	if count == 0 {
-		s.turns.Skipped()
+		s.skip(blocks)
 		return
 	}
 	words := s.cfg.Words()
@@ -72,20 +75,28 @@ func (s *Sender) read(blocks Range, last chain.Height) {
 		run, custodians = words.Provable(parent.Header, saved)
 		return err
 	}, func() {
-		if len(run) < count {
+		if len(run) < count && !blocks.Ahead {
 			s.turns.LacksCustody(s.cfg.Clock.Now())
 		}
 		switch {
 		case s.closed:
 		case len(run) == 0:
-			s.turns.Skipped()
+			s.skip(blocks)
 		default:
-			s.send(run, custodians)
+			s.send(blocks, run, custodians)
 		}
 	})
 }
 
-func (s *Sender) send(run []chain.Certificate, custodians []anchor.Custodian) {
+func (s *Sender) skip(blocks Range) {
+	if blocks.Ahead {
+		s.turns.AheadEnded(s.cfg.Clock.Now(), 0)
+	} else {
+		s.turns.Skipped()
+	}
+}
+
+func (s *Sender) send(blocks Range, run []chain.Certificate, custodians []anchor.Custodian) {
 	sent := s.cfg.Clock.Now()
 	s.cfg.Prove(run, custodians, func(err error) {
 		if s.closed {
@@ -93,12 +104,8 @@ func (s *Sender) send(run []chain.Certificate, custodians []anchor.Custodian) {
 		}
 		now := s.cfg.Clock.Now()
 		s.cfg.Answered(err == nil)
-		if err == nil {
-			s.turns.Accepted(len(run), now.Sub(sent))
-			return
-		}
-		s.turns.Failed(now, len(run), now.Sub(sent))
-		if now.Sub(s.warned) >= warnEvery {
+		s.turns.Answered(blocks, len(run), now, now.Sub(sent), err == nil)
+		if err != nil && now.Sub(s.warned) >= warnEvery {
 			s.warned = now
 			s.cfg.Log.Warn("the anchor did not take a proof", "from", run[0].Header.Height, "blocks", len(run), "cause", err)
 		}

@@ -159,4 +159,5 @@ func (observer) Stored(*chain.Batch)                          {}
 func (observer) Finalized(chain.Header)                       {}
 func (observer) Orphaned([]chain.BatchHeader)                 {}
 func (observer) Pruned(chain.Header)                          {}
+func (observer) Decided(chain.Header, chain.Round, chain.Key) {}
 func (observer) Equivocated(chain.Equivocation)               {}

@@ -40,6 +40,8 @@ type Keeper struct {
 	turns
 	// held is the most that a holder has told this process of. It needs no disk, since a takeover without it assumes the worst.
 	held Holdings
+	roll chain.Hash
+	dir  disk.Dir
 
 	// HandOver is the operator's wish that a standby take over now.
 	HandOver bool
@@ -48,11 +50,15 @@ type Keeper struct {
 // OpenKeeper loads the record, and writes nothing.
 func OpenKeeper(cfg KeeperConfig, now chain.Time) (*Keeper, error) {
 	o := owner{cfg.ChainID, cfg.Key.Public()}
+	roll, err := readRoll(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
 	b, err := openBook(cfg.Dir, cfg.Memory, KeepersWitnessName(o.ChainID, o.Key), o)
 	if err != nil {
 		return nil, err
 	}
-	return &Keeper{book: b, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now}}, nil
+	return &Keeper{book: b, roll: roll, dir: cfg.Dir, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now}}, nil
 }
 
 // sound reports that the record is the newest, by the word of this machine alone.
@@ -149,10 +155,10 @@ func (k *Keeper) Confirm(now chain.Time, known Digests) error {
 	if !known.Unwell {
 		k.well = now
 	}
-	return nil
+	return k.keepRoll(known.Holds.Roll)
 }
 
-// Attest signs statements for the lease's holder. It writes nothing.
+// Attest signs statements for the lease's holder. It writes nothing but the name of a new roll call.
 func (k *Keeper) Attest(now chain.Time, known Digests, statements []statement.Statement) ([]chain.Signature, error) {
 	if err := k.Confirm(now, known); err != nil {
 		return nil, err

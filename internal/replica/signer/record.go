@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -76,10 +77,15 @@ type Marks struct {
 	NoVoids bool
 }
 
-// Holdings bound what a node can have acknowledged: so many entries of the anchor's log, and the notice of a block.
+// Holdings bound what a node can have acknowledged: so many entries of the anchor's log, the notice of a block, and the commit of one on a fork.
 type Holdings struct {
 	Entries uint64
 	Noted   chain.Height
+	Fork    chain.Fork
+	Kept    chain.Height
+	// Roll is the last roll call that it can have answered, after which it must count for no earlier group.
+	// A record's sector has no room for it, so the node that inherits it saves it with its own promises.
+	Roll chain.Hash
 }
 
 // unknownHoldings are more than any node will have.
@@ -89,7 +95,14 @@ var unknownHoldings = Holdings{Entries: math.MaxUint64}
 func (h Holdings) Covers(other Holdings) bool { return h == h.with(other) }
 
 func (h Holdings) with(other Holdings) Holdings {
-	return Holdings{max(h.Entries, other.Entries), max(h.Noted, other.Noted)}
+	if other.Fork > h.Fork || (other.Fork == h.Fork && other.Kept > h.Kept) {
+		h.Fork, h.Kept = other.Fork, other.Kept
+	}
+	if anchor.RollOutranks(other.Roll, h.Roll) {
+		h.Roll = other.Roll
+	}
+	h.Entries, h.Noted = max(h.Entries, other.Entries), max(h.Noted, other.Noted)
+	return h
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.
@@ -131,7 +144,8 @@ func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData
 func (stored *storedRecord) fields() []any {
 	r := &stored.Record
 	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids,
-		&r.Digest, &r.Prior, &r.First, &r.Replaces, &r.Displaced, &r.Inherits}
+		&r.Digest, &r.Prior, &r.First, &r.Replaces, &r.Displaced,
+		&r.Inherits.Entries, &r.Inherits.Noted, &r.Inherits.Fork, &r.Inherits.Kept}
 }
 
 func (stored storedRecord) sector() []byte {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -267,5 +268,22 @@ func TestForkBlockIsSignedBelowTheRecordButNotBelowItsFork(t *testing.T) {
 	}
 	if _, err := s.SignForkBlock(chain.Header{Fork: 1, Height: 8}); !errors.Is(err, ErrRefused) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestARecordFitsItsSector(t *testing.T) {
+	size := 0
+	for _, field := range new(storedRecord).fields() {
+		size += binary.Size(field)
+	}
+	if size > checkedLen {
+		t.Errorf("it takes %d bytes of %d", size, checkedLen)
+	}
+}
+
+func TestACommitOfALaterForkCoversAHigherOneThatAResetDiscarded(t *testing.T) {
+	discarded, later := Holdings{Entries: 5, Kept: 8000}, Holdings{Entries: 6, Fork: 1, Kept: 20}
+	if behind := (Holdings{Entries: 5, Kept: 7999}); !later.Covers(discarded) || behind.Covers(discarded) || discarded.with(later) != later {
+		t.Error("holdings are not ranked by fork and then by height")
 	}
 }

@@ -72,11 +72,14 @@ func (k *Keeper) lacks(shown Record) bool {
 
 // takeOver goes by the signer's word alone. That is what a standby costs, since the only other copy is the silent node's.
 func (k *Keeper) takeOver(a Application) Record {
-	if agree(k.record, a.Copy) || !k.sound() || !k.record.Shared() || k.lacks(a.Copy) {
+	if agree(k.record, a.Copy) {
 		return k.judge(a)
 	}
-	next := k.renamed(k.record)
-	next.Inherits = next.Inherits.with(cmp.Or(k.held, unknownHoldings))
+	next, held := k.renamed(k.record), cmp.Or(k.held, unknownHoldings)
+	if !k.sound() || !k.record.Shared() || k.lacks(a.Copy) { // a node that recovers still answers roll calls
+		next, held = k.judge(a), unknownHoldings
+	}
+	next.Inherits = next.Inherits.with(held).with(Holdings{Roll: k.roll})
 	return next
 }
 

@@ -18,21 +18,28 @@ type assembly struct {
 	// done says that no more shards are wanted.
 	done    bool
 	relayed int
+	// tracked are the tracks on which it has come.
+	tracked wire.Tracks
 	// join is set with the last shard needed, until it is taken to be run off the loop.
 	join func() ([]byte, error)
 }
 
-// collect takes a message's shard. It returns the message to pass to all if the source asks for
+// collect takes a message's shard. It returns the message to pass on, along its track or to all if the source asks for
 // that, and reports whether this shard completed the assembly.
 func (c *Config) collect(from chain.Key, a *assembly, m wire.Share) (toAll *wire.Message, complete bool, err error) {
 	relay := m.Relay && from == a.source && a.relayed < c.relayQuota(a) && c.cutFinely(a.layout)
-	if a.done && !relay {
+	// A shard has only one track, so anyone may bring it.
+	tracked := m.Shard != nil && m.Tracks == wire.TrackOf(a.layout, m.Shard.Index)&^a.tracked && m.Tracks != 0 && len(m.Shard.Data) <= mostPerTrack
+	if a.done && !relay && !tracked {
 		return nil, false, nil
 	}
 	if err := a.layout.Check(m.Shard); err != nil {
 		return nil, false, err
 	}
-	if relay {
+	if tracked {
+		a.tracked |= m.Tracks
+		toAll = wire.About(a.cover.Over(wire.Share{Shard: m.Shard, Tracks: m.Tracks}))
+	} else if relay {
 		a.relayed++
 		toAll = wire.About(a.cover.Over(wire.Share{Shard: m.Shard}))
 	}
@@ -58,7 +65,7 @@ func (c *Config) relayQuota(a *assembly) int {
 		}
 		return 0
 	}
-	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(c.Self)/(uint64(set.Total())-stake(a.source)+1))
+	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(c.Self)/(uint64(set.Voting())-stake(a.source)+1))
 }
 
 // cutFinely refuses so few shards that every relay would send nearly all the bytes.

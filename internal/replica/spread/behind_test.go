@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 func TestANodeThatIsFarBehindPullsNoRunsFromTheProposer(t *testing.T) {
-	for behind, want := range map[uint64]bool{farBehind: true, farBehind + 1: false} {
+	far := chainstate.Tempo(1).In(farBehind)
+	for behind, want := range map[uint64]bool{far: true, far + 1: false} {
 		voter, leader := newRigOf(self, 8000, equalStakes...), newRigOf(proposer, 8000, equalStakes...)
 		leader.show(2, runOf(0, 200, 0))
 		leader.confirm()

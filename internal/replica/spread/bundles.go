@@ -3,6 +3,7 @@ package spread
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -13,8 +14,8 @@ import (
 
 const (
 	maxBundleBytes = 2 * maxRunBytes
-	// bundleHeights is how far a bundle's height may be from this node's.
-	bundleHeights = 3
+	// bundlesWithin is how far a bundle's height may be from this node's.
+	bundlesWithin = 3 * time.Second
 )
 
 // bundleName is an announcement without its signature.
@@ -46,7 +47,7 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 		r.bundles[name] = b
 		r.charge(b, cost)
 	}
-	toAll, complete, err := r.collect(from, &b.assembly, m.Share)
+	toAll, complete, err := r.collect(from, &b.assembly, wire.Share{Shard: m.Shard, Relay: m.Relay})
 	if complete {
 		job = r.openBundle(b)
 	}
@@ -55,7 +56,8 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 
 func (r *Runs) isNear(announced *wire.Bundle) bool {
 	present := r.Turns.Present()
-	return announced.Fork == present.Fork && announced.Height <= present.Height+bundleHeights && announced.Height+bundleHeights >= present.Height
+	within := r.Chain.Tempo().BlocksIn(bundlesWithin)
+	return announced.Fork == present.Fork && announced.Height <= present.Height+within && announced.Height+within >= present.Height
 }
 
 // hasRoomFor counts the runs that a proposer sends again as if they were pulled.

@@ -13,6 +13,8 @@ type Round struct {
 	Due, NextDue chain.Time
 	// Taken says that no more payments can enter its block.
 	Taken bool
+	// Voted says that this node has voted at its height.
+	Voted bool
 	// After is the last batch that a carry must take over before any fresh one, or 0.
 	After uint64
 }

@@ -145,7 +145,7 @@ func (c *credit) mostAhead(owner chain.Key) int {
 
 // takenIn is what blocks can take in some time, and at least two batches.
 func (c *credit) takenIn(span time.Duration) int {
-	return c.maxBatch() * max(2, int(span/max(c.Turns.Interval(), time.Millisecond)))
+	return c.maxBatch() * max(2, min(int(span/max(c.Turns.Interval(), time.Millisecond)), int(c.Chain.Tempo().In(span))))
 }
 
 // spare is what an owner can waste and hardly feel.

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
@@ -20,8 +21,9 @@ type Work struct {
 	Draft    *store.Draft
 	Servings []*store.Serving
 	// standIns are those of the parts so far, and trailing counts those at the end of this one's spelled payments.
-	standIns map[slot]spelledStandIn
+	standIns map[pack.Slot]spelledStandIn
 	trailing int
+	withheld []pack.Slot
 	// Done must be called on the loop afterwards, with the draft, the batch if that is finished, or the reason why it can't go on.
 	Done func(*store.Draft, *chain.Batch, error)
 }
@@ -86,7 +88,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for _, grant := range p.step.Grants {
 		s.rations = append(s.rations, &ledger.Ration{Overdrafts: int(grant.Overdrafts), Openings: int(grant.Openings)})
 	}
-	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns}
+	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns, withheld: p.step.Withheld}
 	w.Servings = append(w.Servings, &store.Serving{Lot: p.spelled, Ration: s.rationOf(0)})
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})

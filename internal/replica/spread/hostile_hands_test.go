@@ -64,14 +64,14 @@ func TestAGuestsJunkBringsFewBeats(t *testing.T) {
 				for job := r.Owner.NextCheck(); job != nil; job = r.Owner.NextCheck() {
 					job()()
 				}
-				if job := r.Owner.NextBeat(func() Planner { return Planner{} }); job != nil && job()().ToAll != nil {
+				if job := r.Owner.NextBeat(Round{}, func() Planner { return Planner{} }); job != nil && job()().ToAll != nil {
 					runs++
 				}
 				r.Wait(5 * time.Millisecond)
 			}
 			most := len(beatLeads) + 1
 			if isFlooded {
-				most = len(beatLeads) + int(time.Second/freeBeatGap)
+				most = len(beatLeads) + int(time.Second/pileGap)
 			}
 			if runs == 0 || runs > most {
 				t.Errorf("it sent %d runs to every node in a second, which took %d of its credit", runs, r.Runs.credit.of(self).held)

@@ -32,7 +32,7 @@ func TestPilesThatPayNoFeeBringFewBeats(t *testing.T) {
 				for job := r.Owner.NextCheck(); job != nil; job = r.Owner.NextCheck() {
 					job()()
 				}
-				if job := r.Owner.NextBeat(func() Planner { return Planner{} }); job != nil && job()().ToAll != nil {
+				if job := r.Owner.NextBeat(Round{}, func() Planner { return Planner{} }); job != nil && job()().ToAll != nil {
 					runs++
 				}
 				r.Wait(5 * time.Millisecond)
@@ -40,7 +40,7 @@ func TestPilesThatPayNoFeeBringFewBeats(t *testing.T) {
 			if taken := r.cfg.Pool.Stats().Waiting; name == "forgeries with new keys" && taken < 199 {
 				t.Errorf("it took only %d of the honest node's payments", taken)
 			}
-			most := len(beatLeads) + int(time.Second/freeBeatGap)
+			most := len(beatLeads) + int(time.Second/pileGap)
 			if name == "a chain of overdrafts" {
 				most += 4 // its ration lets the first few piles through
 			}

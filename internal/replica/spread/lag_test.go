@@ -47,10 +47,10 @@ func TestOnlyALargeSetThatLagsHasFewerBeats(t *testing.T) {
 		r, beats := newRigOf(self, 8000, c.stakes...), 0
 		r.leaveRuns(len(c.stakes)/2, c.age)
 		r.submit(t, pay(1, 0))
-		r.Owner.NextBeat(r.planner)()()
+		r.Owner.NextBeat(Round{}, r.planner)()()
 		for range 300 {
 			r.Wait(10 * time.Millisecond)
-			if job := r.Owner.NextBeat(r.planner); job != nil {
+			if job := r.Owner.NextBeat(Round{}, r.planner); job != nil {
 				job()()
 				beats++
 			}

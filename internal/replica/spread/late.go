@@ -21,7 +21,7 @@ func (r *Runs) holdIfLate(fresh *run, cutAt chain.Height) {
 	if cutAt == 0 || cutAt >= present || !r.traffic.inLargeCancel() {
 		return
 	}
-	if wholeBlocks := time.Duration(present - cutAt - 1); wholeBlocks*max(r.Turns.Interval(), freeBeatGap) >= lateAfter {
+	if wholeBlocks := time.Duration(present - cutAt - 1); wholeBlocks*max(r.Turns.Interval(), chain.DefaultBlockInterval) >= lateAfter {
 		fresh.heldUntil, fresh.lateAt = r.Clock.Now().Add(pool.Patience), present-1
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -115,7 +114,7 @@ func (o *Offerer) roomIn(t *comingTurn) (room int, spare bool) {
 // use for payments, and all that wait would be sent to it for each of its turns, ahead of what it is fetching.
 func (o *Offerer) isFetching(proposer chain.Key, seq uint64) bool {
 	p := o.Peers.Get(proposer)
-	return p != nil && p.Status.Held+peers.Slack < seq
+	return p != nil && p.Status.Held+o.Peers.Slack() < seq
 }
 
 // newest returns the pool's mark of the last payment that may need offering, or 0.

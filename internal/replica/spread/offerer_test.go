@@ -17,7 +17,7 @@ func TestAProposerThatIsFetchingOrphansIsOfferedNothingUntilItHasThem(t *testing
 		r.Say(1, wire.Status{Voting: true, Held: held})
 		for range 15 {
 			r.Wait(time.Second)
-			r.Owner.NextBeat(r.planner)
+			r.Owner.NextBeat(Round{}, r.planner)
 			if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour), After: carried}); job != nil {
 				sent += len(job()().ToEach)
 			}
@@ -37,7 +37,7 @@ func TestALargeOfferComesInShortMessages(t *testing.T) {
 	var counts []int
 	for range 15 {
 		r.Wait(time.Second)
-		r.Owner.NextBeat(r.planner)
+		r.Owner.NextBeat(Round{}, r.planner)
 		if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour)}); job != nil {
 			for _, send := range job()().ToEach {
 				counts = append(counts, len(send.Message.Payments)/chain.PaymentSize)

@@ -14,7 +14,7 @@ import (
 func (r *rig) beat() (spread int, handed map[chain.Key]int) {
 	handed = map[chain.Key]int{}
 	for range 20 {
-		if job := r.Owner.NextBeat(func() Planner { return Planner{} }); job != nil {
+		if job := r.Owner.NextBeat(Round{}, func() Planner { return Planner{} }); job != nil {
 			out := job()()
 			if out.ToAll != nil {
 				spread += len(out.ToAll.Run) / chain.PaymentSize

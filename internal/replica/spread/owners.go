@@ -50,7 +50,7 @@ type owners struct {
 }
 
 func newOwners(set *chain.Set) *owners {
-	largest := slices.SortedStableFunc(slices.Values(set.Members()), func(a, b chain.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
+	largest := slices.SortedStableFunc(slices.Values(set.Voters()), func(a, b chain.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
 	o := &owners{set: set, members: peers.Relays(largest[:min(len(largest), mostOwners)]).Levelled(), shares: map[chain.Key]float64{}, indexes: map[chain.Key]int{}}
 	var total float64
 	for _, v := range o.members {

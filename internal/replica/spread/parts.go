@@ -34,7 +34,7 @@ type stream struct {
 	spelled, named int
 	rations        []*ledger.Ration
 	readings       []reading
-	standIns       map[slot]spelledStandIn
+	standIns       map[pack.Slot]spelledStandIn
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
 	// read counts the payments that the draft has been given, and took is how long they needed.
@@ -111,7 +111,7 @@ func (r *Receiver) hasRoomFor(s *stream, announced *wire.Part) bool {
 func (r *Receiver) addPart(announced *wire.Part) *stream {
 	s := r.streamAt(announced.Position())
 	if s == nil {
-		s = &stream{at: announced.Position(), streamer: announced.Streamer, standIns: map[slot]spelledStandIn{}}
+		s = &stream{at: announced.Position(), streamer: announced.Streamer, standIns: map[pack.Slot]spelledStandIn{}}
 		r.streams = append(r.streams, s)
 	}
 	s.bytes, s.heard = s.bytes+int(announced.Shards.Size), r.Clock.Now()

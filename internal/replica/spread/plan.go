@@ -19,9 +19,14 @@ const (
 	// partBurst is about half of what one relay sends for a part. Nobody is waiting for a part yet, so it
 	// goes in fewer, larger shards than a proposal, and every node handles fewer messages.
 	partBurst = 6 << 20
+	// On tracks a source sends each site its own shards, and saves the second crossing. Past trackedBytes in all, that takes longer than it saves.
+	trackedBytes = 4 << 20
+	// A collector's shard is about bytesPerTrack, which it sends to a site in 4 ms, and never over mostPerTrack.
+	bytesPerTrack, mostPerTrack = 12 << 10, 64 << 10
+	minTracks                   = 4
 )
 
-// A Send is a message for one peer.
+// A Send is a message for one peer, or else for its tracks.
 type Send struct {
 	To      chain.Key
 	Message *wire.Message
@@ -32,16 +37,19 @@ type Planner struct {
 	Relays peers.Relays
 	// DirectBytes is the most to send to all peers without relays. 0 is the default.
 	DirectBytes int
+	// Sites is how many peers take a track straight, or 0 if there are no collectors.
+	Sites int
 }
 
-// A Plan is how some bytes will reach every node: as shards dealt to relays, or with no
-// relays as one shard or one whole batch sent to all. The zero Plan sends just its cover.
+// A Plan is how some bytes will reach every node: as shards on tracks or dealt to relays, or with
+// neither as one shard or one whole batch sent to all. The zero Plan sends just its cover.
 type Plan struct {
-	relays []chain.Key
-	layout shard.Layout
-	shards []shard.Shard
-	parts  []shard.Layout
-	inline *chain.Batch
+	tracked bool
+	relays  []chain.Key
+	layout  shard.Layout
+	shards  []shard.Shard
+	parts   []shard.Layout
+	inline  *chain.Batch
 }
 
 // SendsDirectly reports that a body is small enough to go straight to all, with its proposal.
@@ -51,7 +59,10 @@ func (p Planner) SendsDirectly(bytes int) bool {
 
 // Batch plans a fresh batch that was not streamed.
 func (p Planner) Batch(built *chain.Batch) Plan {
-	if p.SendsDirectly(built.Size()) {
+	switch {
+	case built.Size() > 0 && p.fitsTracks(built.Size()):
+		return onTracks(built.Content())
+	case p.SendsDirectly(built.Size()):
 		return Plan{inline: built}
 	}
 	return p.forRelays(built.Content(), bytesPerRelay)
@@ -59,11 +70,24 @@ func (p Planner) Batch(built *chain.Batch) Plan {
 
 // part plans a part. One that is small goes straight to all even in a large set, since the last is waited for.
 func (p Planner) part(step []byte) Plan {
+	if p.fitsTracks(len(step)) {
+		return onTracks(step)
+	}
 	direct := cmp.Or(p.DirectBytes, directBytes)
 	if all := len(step) * len(p.Relays); all <= direct || (len(step) <= smallPart && all <= 4*direct) {
 		p.Relays = nil
 	}
 	return p.forRelays(step, partBytesPerRelay(len(p.Relays)))
+}
+
+func (p Planner) fitsTracks(size int) bool {
+	return p.Sites > 0 && 2*size*p.Sites <= trackedBytes && 2*size <= wire.TrackCount*mostPerTrack
+}
+
+func onTracks(payload []byte) Plan {
+	needed := (len(payload) + bytesPerTrack - 1) / bytesPerTrack
+	layout, shards := shard.Split(payload, min(max(2*needed, minTracks), wire.TrackCount))
+	return Plan{tracked: true, layout: layout, shards: shards}
 }
 
 func (p Planner) forRelays(payload []byte, perRelay int) (plan Plan) {
@@ -83,6 +107,10 @@ func (p Plan) Messages(proposal *wire.Proposal) (toRelays []Send, toAll wire.Rou
 }
 
 func (p Plan) deal(cover wire.Cover) (toRelays []Send) {
+	for i := 0; p.tracked && i < len(p.shards); i++ {
+		share := wire.Share{Shard: &p.shards[i], Tracks: wire.TrackOf(p.layout, uint32(i))}
+		toRelays = append(toRelays, Send{Message: wire.About(cover.Over(share))})
+	}
 	for i, relay := range p.relays {
 		toRelays = append(toRelays, Send{relay, wire.About(cover.Over(wire.Share{Shard: &p.shards[i], Relay: true}))})
 	}

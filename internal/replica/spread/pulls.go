@@ -67,7 +67,7 @@ func (r *Runs) pull(proposer chain.Key, names []wire.RunName, tries int) (sends 
 	var sources []*peers.Peer
 	for len(sources) < min(len(names)*copies, pullWidth) {
 		p := r.Peers.Pick(func(p *peers.Peer) bool {
-			return !slices.Contains(sources, p) && p.Status.Height+peers.Slack >= r.Chain.Head().Height
+			return !slices.Contains(sources, p) && p.Status.Height+chain.Height(r.Peers.Slack()) >= r.Chain.Head().Height
 		})
 		if p == nil {
 			break

@@ -73,7 +73,7 @@ func (r *reach) recount() {
 func (r *reach) noteAbsent(set *chain.Set) {
 	now, before := r.Clock.Now(), r.absent
 	r.absent = nil
-	for _, v := range set.Members() {
+	for _, v := range set.Voters() {
 		if v.Key == r.Self || r.Peers.Serves(r.Peers.Get(v.Key)) {
 			continue
 		}

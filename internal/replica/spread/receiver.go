@@ -115,7 +115,7 @@ func (r *Receiver) Retain(kept func(chain.Position) bool) {
 // executed here. Pulling the batch instead would make a slow node check it all again.
 func (r *Receiver) stillUnpacking(d *delivery) bool {
 	committed, _ := r.Chain.Block(d.at.Height)
-	return (r.isAssembled(d) || r.pullsRuns(d)) && committed.Header == d.proposal.Header && d.at.Height+farBehind >= r.head
+	return (r.isAssembled(d) || r.pullsRuns(d)) && committed.Header == d.proposal.Header && d.at.Height+r.Chain.Tempo().BlocksIn(farBehind) >= r.head
 }
 
 func (r *Receiver) pullsRuns(d *delivery) bool {

@@ -105,6 +105,8 @@ func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) [
 	return accounts
 }
 
+func (r *rig) Final(key chain.Key) (chain.Account, bool, chain.BatchRef) { return r.Head(key) }
+
 func (r *rig) HeadSize() int     { return 1 }
 func (r *rig) LargestBatch() int { return r.cfg.Genesis.MaxBatch }
 
@@ -231,7 +233,7 @@ func (r *rig) follow(answer func(Send)) Work {
 func (r *rig) execute(w Work) (entered []chain.Payment) {
 	for _, s := range w.Servings {
 		for ; s.Read < s.Len() && len(entered) < r.cfg.Genesis.MaxBatch; s.Read++ {
-			if p := s.Payments[s.Read]; p.Nonce == r.nonces[p.From] {
+			if p := s.Payments[s.Read]; p.Nonce == r.nonces[p.From] && !p.ExpiredAt(w.Time) {
 				r.nonces[p.From]++
 				s.Entered++
 				entered = append(entered, p)

@@ -3,6 +3,7 @@ package spread
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -42,8 +43,8 @@ type run struct {
 	body   []byte
 	// lot has its sound payments, less any whose nonce was found used. It is nil until they are checked, and again once it has ended.
 	lot *ledger.Lot
-	// standIns are binary payments from its origin. amendedAt is the count at their last change, if that is this node.
-	standIns  []byte
+	// standIns are from its origin. amendedAt is the count at their last change, if that is this node.
+	standIns  pool.StandIns
 	amendedAt uint64
 	// room is the lot's.
 	room int
@@ -129,7 +130,9 @@ func (r *Runs) admits(origin chain.Key, cost int) bool {
 	return origin != r.Self && !r.forgers.barred(origin) && !r.isFarBehind() && r.credit.allows(origin, cost)
 }
 
-func (r *Runs) isFarBehind() bool { return r.tip.Seq+farBehind < r.Chain.Head().Tip.Seq }
+func (r *Runs) isFarBehind() bool {
+	return r.tip.Seq+r.Chain.Tempo().In(farBehind) < r.Chain.Head().Tip.Seq
+}
 
 func (r *Runs) keepOwn(own *run, lot ledger.Lot) {
 	r.keepLive(own)

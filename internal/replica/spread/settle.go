@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// farBehind is how many batches the ledger may trail by before runs would be spent by the time it could use them.
-	farBehind = 6
+	// farBehind is how far the ledger may trail before runs would be forgotten by the time it could use them.
+	farBehind = 6 * time.Second
 	// A run ends once mostReadings batches have read it. One is not enough, since its proposer may be hostile.
 	mostReadings = 2
 	// mostStill is how many batches with room may leave the front run waiting.
@@ -180,12 +180,20 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	r.dropEnded()
 	reached := r.reachedBy(header)
 	r.Pool.Reached(reached, !r.isFull(int(header.Count)) && !r.leftOut(header))
-	r.traffic.noteBatch(int(header.Count), r.credit.held)
+	r.traffic.noteBatch(header, r.livePayments())
 	r.traffic.lagging = r.traffic.busy && min(header.Time, r.Clock.Now()).Sub(reached) >= confirmTime
 	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held)) >= runLife })
 	stats := r.Pool.Stats()
 	r.Log.Debug("runs settled", "seq", tip.Seq, "runs", len(r.live), "unchecked", len(r.unchecked), "held", r.credit.held, "wasted", r.wasted,
 		"own", r.credit.of(r.Self).held, "waiting", stats.Waiting, "handed_again", stats.HandedAgain, "behind", r.Clock.Now().Sub(reached))
+}
+
+// livePayments is not the credit held, of which even the smallest run takes some.
+func (r *Runs) livePayments() (count int) {
+	for _, held := range r.live {
+		count += held.count()
+	}
+	return count
 }
 
 // waitingSince allows for an owner's runs entering in order: while earlier ones do, a later one only waits for its link.
@@ -254,7 +262,7 @@ func (r *Runs) end(held *run) {
 	r.credit.release(held.origin, held.cost, wasted)
 	r.wasted += uint64(wasted)
 	r.setLot(held, nil)
-	held.live, held.arrived, held.standIns = false, r.Clock.Now(), nil
+	held.live, held.arrived, held.standIns = false, r.Clock.Now(), pool.StandIns{}
 	r.spent = append(r.spent, held)
 	if held.number > 0 {
 		r.ended = append(r.ended, held.number)

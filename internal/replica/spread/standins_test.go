@@ -157,3 +157,43 @@ func TestAStandInWinsInABatchThatIsSentWhole(t *testing.T) {
 		t.Errorf("the batch has %v", got)
 	}
 }
+
+func TestAnOlderRivalStaysOutWhileTheNewerWaitsForARation(t *testing.T) {
+	const owner = 2
+	spread, others := []chain.Payment{pay(1, 0), pay(1, 1), pay(1, 2), pay(2, 0)}, pay(3, 0)
+	want := []chain.Payment{spread[0], spread[3], others}
+	start := func(r *rig) *rig {
+		r.show(owner, packed(spread...))
+		r.show(owner+1, packed(others))
+		r.checkRuns()
+		return r
+	}
+	lead := func(standIns wire.StandIns) *rig {
+		leader := newRigOf(proposer, maxBatch, equalStakes...)
+		leader.Wait(2 * time.Second)
+		standIns.Run = pack.Name(packed(spread...))
+		start(leader).Runs.OnStandIns(peerstest.Key(owner), &standIns)
+		return leader
+	}
+	overdraft := pay(1, 1)
+	overdraft.Amount = 1 << 60
+	withheld := wire.StandIns{Withheld: new(dearer(others)).Append(overdraft.Append(nil))}
+
+	voter, leader := start(newEqualRig()), lead(withheld)
+	voter.takePart(t, leader.lastPart())
+	for _, r := range []*rig{voter, leader} {
+		if got := r.execute(r.follow(nil)); !slices.Equal(got, want) {
+			t.Errorf("the batch has %v", got)
+		}
+	}
+	for _, standIns := range []wire.StandIns{withheld, {Payments: overdraft.Append(nil)}} {
+		r := lead(standIns)
+		most, read := r.Streamer.Whole(Batch{})
+		lots, _ := read()
+		lineup := r.cfg.Pool.NewLineup(r.Clock.Now(), most, ledger.Ration{})
+		lineup.Add(lots...)
+		if got := lineup.Take(); !slices.Equal(got, want) {
+			t.Errorf("a batch that is sent whole has %v", got)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type streamTurn struct {
 	// closed says that the last part has been begun.
 	closed  bool
 	layouts []shard.Layout
+	lookout lookout
 }
 
 // A Batch is what a proposer is about to build.
@@ -184,9 +185,10 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		for _, held := range named {
 			voids += lineup.AddVoidsFor(held.lot, s.maxBatch())
 		}
-		standIns, barForgers := checkStandIns()
+		standIns, withheld, barForgers := checkStandIns()
 		for i, held := range named {
 			step.StandIns += lineup.AddStandIns(held.lot, standIns[i], s.maxBatch())
+			step.Withheld = append(step.Withheld, oustedSlots(held.lot, withheld[i])...)
 		}
 		spelled := ledger.NewLot(s.ChainID, lineup.Take(), nil)
 		if spelled.Len() > 0 {
@@ -260,9 +262,12 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 	checkStandIns := s.runs.checkStandIns(runs)
 	return s.mostSpelled(batch.FailedRounds), func() ([]ledger.Lot, func()) {
 		lots, done := offers()
-		standIns, barForgers := checkStandIns()
-		// A lineup takes a sender's waiting payment as soon as the one before it, and so ahead of its rival in the run.
-		return slices.Concat(lots, standIns, lotsOf(runs)), func() {
+		standIns, withheld, barForgers := checkStandIns()
+		lots = append(lots, standIns...)
+		for i, held := range runs {
+			lots = append(lots, withoutOusted(held.lot, standIns[i], withheld[i]))
+		}
+		return lots, func() {
 			done()
 			barForgers()
 		}

@@ -6,8 +6,12 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A chain stays busy for staysBusy, since each change of route can cost a busy sender a block.
-const staysBusy = 5 * time.Second
+const (
+	// A chain stays busy for staysBusy, since each change of route can cost a busy sender a block.
+	staysBusy = 5 * time.Second
+	// Among quick blocks, the payments of so long count as one batch.
+	quickTurn = 500 * time.Millisecond
+)
 
 // traffic says which way clients' payments go. Nodes go by the same batches, so that a sender's payments stay together.
 type traffic struct {
@@ -51,10 +55,30 @@ func (o *Owner) NoteHold() { o.runs.traffic.busy, o.runs.traffic.busyAt = true, 
 func (c *Config) isFull(count int) bool { return count > c.maxBatch()*3/4 }
 
 // noteBatch is the only way to become quiet, so a stall never turns a busy chain's payments on one proposer.
-func (t *traffic) noteBatch(count, inRuns int) {
-	if t.AlwaysBusy || count >= t.busyFrom() || (t.busy && count+inRuns >= t.busyFrom()*3/4) || t.isFull(count) {
+func (t *traffic) noteBatch(batch chain.BatchHeader, inRuns int) {
+	count, load := int(batch.Count), t.loadUpTo(batch)
+	if t.AlwaysBusy || load >= t.busyFrom() || (t.busy && load+inRuns >= t.busyFrom()*3/4) || count >= t.mostSpelled(0)*3/4 || t.isFull(count) {
 		t.busy, t.busyAt = true, t.Clock.Now()
 	} else if t.Clock.Now().Sub(t.busyAt) > staysBusy {
 		t.busy = false
 	}
+}
+
+// loadUpTo goes by the rate where blocks are quick, since the size of one batch then shows only how long its height took.
+func (t *traffic) loadUpTo(newest chain.BatchHeader) int {
+	if !isQuick(t.Turns.Interval()) {
+		return int(newest.Count)
+	}
+	count, span, batch := 0, time.Duration(0), newest
+	for range t.Chain.Tempo().In(2 * quickTurn) {
+		count += int(batch.Count)
+		parent := t.Chain.Batch(batch.Parent)
+		if !parent.Known() {
+			break
+		}
+		if batch, span = parent.Header, newest.Time.Sub(parent.Header.Time); span >= quickTurn {
+			break
+		}
+	}
+	return int(time.Duration(count) * quickTurn / max(span, quickTurn))
 }

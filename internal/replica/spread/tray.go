@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/pack"
 )
 
 // checkAtOnce is enough offers for a check to be cheap, and few enough to leave to the last moment.
@@ -151,24 +152,24 @@ func onlyOrders(lots []ledger.Lot) (orders []ledger.Lot) {
 // withoutReplaced leaves one payment for each nonce: a void, or else the last. An offer that missed this node's
 // turn before is still here, and would otherwise beat the rival that has replaced it at its node.
 func withoutReplaced(lots []ledger.Lot) []ledger.Lot {
-	winners, contested := map[slot]*chain.Payment{}, false
+	winners, contested := map[pack.Slot]*chain.Payment{}, false
 	for _, lot := range lots {
 		for i := range lot.Payments {
 			p := &lot.Payments[i]
 			if p.Kind() != chain.KindNonce {
 				continue
 			}
-			former := winners[slot{p.From, p.Nonce}]
+			former := winners[slotOf(p)]
 			contested = contested || (former != nil && *former != *p)
 			if former == nil || !former.IsVoid() || p.IsVoid() {
-				winners[slot{p.From, p.Nonce}] = p
+				winners[slotOf(p)] = p
 			}
 		}
 	}
 	for at := 0; contested && at < len(lots); at++ {
 		payments := lots[at].Payments
 		lots[at] = lots[at].Only(func(i int) bool {
-			return payments[i].Kind() != chain.KindNonce || payments[i] == *winners[slot{payments[i].From, payments[i].Nonce}]
+			return payments[i].Kind() != chain.KindNonce || payments[i] == *winners[slotOf(&payments[i])]
 		})
 	}
 	return lots

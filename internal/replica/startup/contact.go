@@ -17,8 +17,8 @@ const (
 	deafFor   = 5 * lookEvery
 	// toldAtOnce keeps a large set that is short of CPU from adding a message between every pair to its load.
 	toldAtOnce = 32
-	// levelWithin is how many blocks behind a node may be and still know whom to forward payments to.
-	levelWithin = 2
+	// levelWithin is how far behind a node may be and still know whom to forward payments to.
+	levelWithin = 2 * time.Second
 )
 
 // contact tells whether the chain could be going on without this node. It changes only what clients are told.
@@ -76,10 +76,10 @@ func (m *Machine) stepContact(v *View) {
 	excused := c.unsettled > c.since() || (c.certified > c.since() && !set.MeetsEveryQuorum(deaf))
 	switch {
 	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.
-	case !c.cutOff && !excused && set.IsQuorum(apart):
+	case !c.cutOff && ((!excused && set.IsQuorum(apart)) || (v.Alone && c.unsettled <= c.since())):
 		c.cutOff = true
 		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
-	case c.cutOff && (excused || m.inTouch(v, set)) && m.level(v):
+	case c.cutOff && !v.Alone && (excused || m.inTouch(v, set)) && m.level(v):
 		c.cutOff = false
 		m.cfg.Log.Info("no longer cut off", "fork", v.Fork, "height", v.Published)
 	}
@@ -88,7 +88,7 @@ func (m *Machine) stepContact(v *View) {
 // level reports that the node is near the chain's head. Only statuses that came
 // lately can show that, since the others may be from before the cut.
 func (m *Machine) level(v *View) bool {
-	limit := v.Published + levelWithin
+	limit := v.Published + v.Tempo.BlocksIn(levelWithin)
 	var near, ahead chain.Stake
 	for _, member := range v.Set.Members() {
 		switch p := m.peers[member.Key]; {
@@ -115,7 +115,7 @@ func (m *Machine) reviewPeers(v *View) {
 		p := m.peer(key)
 		p.linked = true
 		// A peer that has never sent a status is no node, and has no clients to send away.
-		if p.heard <= since && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery && len(m.out.Unheard) < toldAtOnce {
+		if (p.heard <= since || (v.MissedPulse != nil && v.MissedPulse(key))) && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery && len(m.out.Unheard) < toldAtOnce {
 			p.told, m.out.Unheard = v.Now, append(m.out.Unheard, key)
 		}
 	}
@@ -128,7 +128,7 @@ func (m *Machine) reviewPeers(v *View) {
 
 // apart returns the stake that this node doesn't hear or that doesn't hear it, and the second kind alone.
 func (m *Machine) apart(v *View, set *chain.Set) (apart, deaf chain.Stake) {
-	for _, member := range set.Members() {
+	for _, member := range set.Voters() {
 		switch p := m.peers[member.Key]; {
 		case member.Key == m.cfg.Self:
 		case p == nil || p.heard <= m.contact.since():
@@ -142,5 +142,5 @@ func (m *Machine) apart(v *View, set *chain.Set) (apart, deaf chain.Stake) {
 
 func (m *Machine) inTouch(v *View, set *chain.Set) bool {
 	apart, _ := m.apart(v, set)
-	return set.IsQuorum(set.Total() - apart)
+	return set.IsQuorum(set.Voting() - apart)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// readyWithin is how many blocks behind a node may be and still answer clients.
+	// readyWithin is how many blocks behind a node may be and still answer clients, if its batch is not recent.
 	readyWithin = 8
 	// recentBatch is the age up to which a batch is new enough on a chain of very quick blocks.
 	recentBatch = 10 * time.Second

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
@@ -68,8 +69,12 @@ type View struct {
 	// Head is the newest committed block, and HeadCert its certificate, if the node has that.
 	Head     chain.Header
 	HeadCert *chain.Certificate
+	Tempo    chainstate.Tempo
 	// Valid is the best prevote quorum at the next height, if any.
 	Valid *chain.Certificate
+	// Alone says that a quorum has missed its pulse, and MissedPulse, if it is set, that one peer has.
+	Alone       bool
+	MissedPulse func(chain.Key) bool
 	// RoundEnds is when the last timeout of the present round runs out.
 	RoundEnds chain.Time
 	// Set decides the next height, and Registrations is the cursor of the set that is coming.

@@ -149,14 +149,14 @@ func isFirm(a *wire.Survey) bool { return !a.Recovering && !a.Unconfirmed }
 // head, and that the rest have had their time. Only the answers that counts accepts take part.
 func (m *Machine) heardOut(v *View, counts func(*wire.Survey) bool) bool {
 	s, set := &m.survey, v.Set
-	if answered := m.tallyOf(set).answered; !set.IsQuorum(answered) || (answered < set.Total() && !m.reached(v, s.quorumAt.Add(m.patience()))) {
+	if answered := m.tallyOf(set).answered; !set.IsQuorum(answered) || (answered < set.Voting() && !m.reached(v, s.quorumAt.Add(m.patience()))) {
 		return false
 	}
 	level := set.StakeOf(func(key chain.Key) bool {
 		a := m.answerOf(v, key)
 		return key == m.cfg.Self || (a != nil && a.Height <= v.Head.Height && counts(a))
 	})
-	return set.IsQuorum(level) && (level == set.Total() || m.reached(v, s.quorumAt.Add(m.patience())))
+	return set.IsQuorum(level) && (level == set.Voting() || m.reached(v, s.quorumAt.Add(m.patience())))
 }
 
 func (m *Machine) answerOf(v *View, key chain.Key) *wire.Survey {

@@ -1,6 +1,8 @@
 package startup
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -22,16 +24,22 @@ func (f *Freshness) Restart(challenge chain.Hash) {
 	f.announced = announced
 }
 
-// Inherits reports that the key may have acknowledged, at another node, entries or a notice that this one lacks.
+// Inherits reports that the key may have acknowledged, at another node, entries, a notice or a commit that this one lacks.
 func (m *Machine) Inherits() bool { return m.marks.Inherits != signer.Holdings{} }
+
+// InheritedRoll is the last roll call that the key may have answered at another node, or zero.
+func (m *Machine) InheritedRoll() chain.Hash { return m.marks.Inherits.Roll }
 
 // settleInheritance has a second way, for holdings that the signer did not know or that a restore has lost:
 // the notice of a block that was committed after the takeover follows all that the key acknowledged.
 func (m *Machine) settleInheritance(v *View) {
-	if m.Inherits() && (v.Saved.Covers(m.marks.Inherits) || (m.survey.done && v.Saved.Noted > m.survey.height+1)) {
+	hasRoll := v.Saved.Covers(signer.Holdings{Roll: m.InheritedRoll()})
+	if m.Inherits() && (v.Saved.Covers(m.marks.Inherits) || (m.survey.done && v.Saved.Noted > m.survey.height+1 && hasRoll)) {
 		m.marks.Inherits = signer.Holdings{}
 	}
 }
 
 // Trails reports that over a third of the stake is many blocks ahead of all that the node knows.
-func (m *Machine) Trails(v *View) bool { return m.honestPeerAhead(v, v.Head.Height, readyWithin) }
+func (m *Machine) Trails(v *View) bool {
+	return m.honestPeerAhead(v, v.Head.Height, v.Tempo.BlocksIn(readyWithin*time.Second))
+}

@@ -45,7 +45,7 @@ func (m *Machine) retains(block chain.Header) bool {
 
 // holdsForArchives has bounds, since history costs memory too, and any peer can claim to be an archive.
 func (m *Machine) holdsForArchives(block chain.Header) bool {
-	const mostBlocks, mostPayments = 100_000, 250_000_000
+	const mostBlocks, mostPayments = 500_000, 250_000_000
 	final := m.cfg.Chain.Final().Height
 	hasRoom := m.budget().room().Ample > 2*m.cfg.Store.SnapshotBytes()+m.disk.Margin() // a new base and its copy come first
 	// A later block may end at the very batch that the archive has reached.

@@ -89,8 +89,7 @@ func (m *Machine) restingSnapshotDue(fork chain.Fork) bool {
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
 // That follows from the chain alone, so it is the same block on every node.
 func (m *Machine) snapshotDue(before, block chain.Header) bool {
-	every := m.cfg.SnapshotEvery
-	if period := block.Tip.Seq / every; period > before.Tip.Seq/every && period+1 >= m.cfg.Anchor.Checkpoint().Tip.Seq/every {
+	if m.endsPeriod(before.Tip, block.Tip) {
 		return true
 	}
 	gap := int64(leastSnapshotGap)
@@ -98,17 +97,34 @@ func (m *Machine) snapshotDue(before, block chain.Header) bool {
 		// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
 		gap = max(gap, int64(1)<<bits.Len64(uint64(m.cfg.Store.SnapshotBytes())))
 	}
+	longest := chainstate.Quickest(m.cfg.BlockInterval()).In(time.Duration(m.cfg.SnapshotEvery) * time.Second)
 	for tip := block.Tip; tip.Seq > before.Tip.Seq; {
 		header, known := m.cfg.Store.BatchHeader(tip.ID)
 		if !known {
 			return false
 		}
-		if endsStretch(header, every, gap, m.cfg.Store.BatchHeader) {
+		if endsStretch(header, longest, gap, m.cfg.Store.BatchHeader) {
 			return true
 		}
 		tip = header.ParentRef()
 	}
 	return false
+}
+
+// endsPeriod reports that SnapshotEvery has come round between two batches, and that the anchor is not yet far beyond.
+func (m *Machine) endsPeriod(before, tip chain.BatchRef) bool {
+	every, checkpoint := m.cfg.SnapshotEvery, m.cfg.Anchor.Checkpoint().Tip
+	quickest := uint64(chainstate.Quickest(m.cfg.BlockInterval()))
+	if quickest <= 1 || !m.cfg.Anchor.Allows(release.Rests) { // earlier builds count batches, and must choose the same blocks
+		return tip.Seq/every > before.Seq/every && tip.Seq/every+1 >= checkpoint.Seq/every
+	}
+	from, _ := m.cfg.Store.BatchHeader(before.ID)
+	to, _ := m.cfg.Store.BatchHeader(tip.ID)
+	ended := (to.Time-m.cfg.Began).Seconds()/every > (from.Time-m.cfg.Began).Seconds()/every
+	if to.Time == from.Time { // dates stand still after clocks have fallen back
+		ended = tip.Seq/(quickest*every) > before.Seq/(quickest*every)
+	}
+	return ended && tip.Seq+2*quickest*every > checkpoint.Seq
 }
 
 // endsStretch reports whether a batch ends an aligned run of gap bytes. The run's length is the largest power

@@ -50,9 +50,12 @@ type Anchor interface {
 // Config is all that the machine may touch. replica.Config explains the settings.
 type Config struct {
 	SnapshotEvery uint64
-	RetainBytes   int64
-	RetainFor     time.Duration
-	MayPrune      func() uint64
+	BlockInterval func() time.Duration
+	// Began is the genesis file's time.
+	Began       chain.Time
+	RetainBytes int64
+	RetainFor   time.Duration
+	MayPrune    func() uint64
 	// Archived returns the newest batch that all of the chain's archives have taken.
 	Archived func() uint64
 

@@ -110,7 +110,8 @@ func newRigOf(t *testing.T, paymentsEach uint32) *rig {
 	}
 	r.clock.Set(1_000_000)
 	r.m = New(Config{
-		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived }, Archived: func() uint64 { return blocks },
+		SnapshotEvery: 4, BlockInterval: func() time.Duration { return time.Second },
+		MayPrune: func() uint64 { return r.archived }, Archived: func() uint64 { return blocks },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
 		Spared:       func() map[chain.Hash]bool { return r.spared },
 		SettledAfter: func(chain.Height) map[chain.Hash]bool { return nil },

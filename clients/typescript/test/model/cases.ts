@@ -1,8 +1,9 @@
-// Stories of one book, and of the nodes and the anchor that it asks.
+// Stories of one wallet, and of the nodes and the anchor that it asks.
 
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
-import { payer, unopened } from "./ledger.js";
+import { payer, sign, unopened } from "./ledger.js";
 import { briefly, byNonce, fails, minute, order, type Stories, same, to } from "./scene.js";
 
 export const cases: Stories = {
@@ -37,7 +38,7 @@ export const cases: Stories = {
     await fails(s.wallet.pay(order(2), "final", briefly()), /^Unsettled/);
     s.cluster.ledger.fork--;
     Object.assign(s.cluster, { history: "restored", stalled: false, anchorHeld: true });
-    await s.wallet.pay(order(2), "committed");
+    await s.wallet.pay(s.dated(3), "committed");
   },
 
   async "no balance comes from a fork that the anchor has ended"(s) {
@@ -48,27 +49,13 @@ export const cases: Stories = {
     await fails(s.client().account(payer, briefly(5000)), /of fork 1/);
   },
 
-  async "a key pays once, and only on its first terms and date"(s) {
-    const { id } = await s.wallet.pay(order(1), "final");
-    same((await s.wallet.pay(order(1), "committed")).id, id);
-    await fails(s.wallet.pay(order(1, { reference: 7n }), "final"), /^KeyReused.*"k1"/);
-    await fails(s.wallet.pay(s.dated(1), "final"), /^KeyReused.*with no date/);
-    for (let i = 0; i < 2; i++) await s.wallet.pay({ to, amount: 2n }, "final");
-    await s.paid("1,2,2");
-  },
-
-  async "a caller's key may start as the wallet's do, but not be one that an earlier release made"(s) {
-    await s.wallet.pay(order(1, { key: "auto-loan" }), "final");
-    await fails(s.wallet.pay(order(1, { key: `auto-${"a".repeat(16)}` }), "final"), /^RangeError.*only a wallet makes/);
-    await fails(s.wallet.pay(order(1, { key: "a\nb" }), "final"), /^RangeError.*control characters/);
-  },
-
   async "a payee with no checksum needs an account"(s) {
     const [refused, rows] = [/^RangeError.*no checksum/, [{ to: unopened, amount: 1n }]];
     await fails(s.wallet.pay(order(1, { to: unopened }), "final"), refused);
-    await fails(s.wallet.sign(order(1, { to: `0x${unopened.toUpperCase()}` })), refused);
+    await fails(s.wallet.draft(order(1, { to: `0x${unopened.toUpperCase()}` })), refused);
     await fails(s.wallet.withdraw(order(1, { to: unopened })), refused);
-    await fails(s.wallet.payMany({ name: "a", placed: s.placed, rows }), refused);
+    await fails(s.wallet.payPayroll({ name: "a", rows }), refused);
+    await fails(s.wallet.pay({ transfers: [{ to, amount: 1n }, ...rows] }), refused);
     for (const to of [kestrel.formatAddress(unopened), unopened]) await s.wallet.pay(order(1, { to }), "final");
     await s.paid("1");
   },
@@ -79,118 +66,121 @@ export const cases: Stories = {
   },
 
   async "an order whose cancel has not ended is not called cancelled"(s) {
-    await s.lose(order(1));
+    const lost = await s.lose(order(1));
     s.cluster.stalled = true;
-    await fails(s.wallet.cancel("k1", briefly()), /^Unsettled/);
-    await fails(s.wallet.pay(order(1), "final", briefly()), /^Unsettled/);
-    await fails(s.wallet.sign(order(1)), /^Unsettled.*cancel has not ended/);
+    await fails(s.wallet.cancel(order(1), briefly()), /^Unsettled/);
+    same((await s.wallet.outcome(order(1))).state, "unpaid");
+    for (const node of s.cluster.nodes) node.restart();
+    s.cluster.stalled = false;
+    await s.enter(lost);
+    same((await s.wallet.outcome(order(1))).state, "paid");
   },
 
   async "an order that was never sent leaves only when it is asked for, and holds up no other"(s) {
     for (const node of s.cluster.nodes) node.down = true;
     await fails(s.wallet.pay(s.dated(1, { to: kestrel.formatAddress(to) }), "final", briefly()), /^GaveUp/);
     for (const node of s.cluster.nodes) node.down = false;
-    await s.wallet.sign(order(2));
+    await s.wallet.draft(order(2));
     await s.wallet.pay(order(3), "final", briefly(4000));
-    await s.wallet.resume("final");
-    await s.states("recorded,signed,paid");
     await s.paid("3");
   },
 
-  async "a refused order is not paid by another call once the wallet is funded"(s) {
+  async "a wallet with no account signs nothing"(s) {
     s.cluster.ledger.head.balance = 0n;
     await fails(s.wallet.pay(s.dated(1), "final"), /^Refusal: unknown_sender/);
+    await fails(s.wallet.cancel(order(1)), /^Refusal: unknown_sender/);
     s.cluster.ledger.deposit = 100n;
     await s.wallet.pay(order(2), "final");
-    await s.wallet.resume("final");
     await s.paid("2");
   },
 
-  async "a cancel beats a payment that no node has, and sends no other order"(s) {
-    await s.lose(order(1));
-    await s.lose(order(2));
-    s.cluster.posted.length = 0;
-    same((await s.wallet.cancel("k2")).state, "cancelled");
-    await fails(s.wallet.pay(order(2), "final"), /^Cancelled/);
-    await s.paid("0");
+  async "an order that lacks money stays open, and its error has the key that the wallet made"(s) {
+    const error = await s.wallet.pay({ to, amount: 500_000n }).catch((error) => error);
+    same([error.name, error instanceof kestrel.Unsettled], "NoFunds,true");
+    s.cluster.ledger.deposit = 2_000_000n;
+    await s.enter(...s.cluster.posted);
+    await s.open().pay({ key: error.key, to, amount: 500_000n });
+    await s.paid("500000");
   },
 
-  async "a cancel stops the call that is paying"(s) {
-    s.cluster.stalled = true;
-    const paying = fails(s.wallet.pay(order(1), "final"), /^Cancelled/);
-    await s.time.pass(2000);
-    const cancelling = s.open(s.texts).cancel("k1");
-    await s.time.pass(500);
-    for (const node of s.cluster.nodes) node.restart();
-    await s.time.pass(20_000);
-    s.cluster.stalled = false;
-    await Promise.all([paying, cancelling]);
-    await s.paid("0");
+  async "transfers pay together or not at all, in any order"(s) {
+    const split = (...amounts: bigint[]) => ({ key: "split", transfers: amounts.map((amount) => ({ to, amount })) });
+    await fails(s.wallet.pay(split(1n, 2n, 500_000n)), /^NoFunds/);
+    await s.wallet.pay(split(2n, 1n));
+    same((await s.open().pay(split(1n, 2n))).earlier, "true");
+    await s.paid("1,2");
   },
 
-  async "a cancel that comes too late says so"(s) {
-    await s.enter(await s.lose(order(1)));
-    same((await s.wallet.cancel("k1")).state, "paid");
-    await s.paid("1");
-  },
-
-  async "a cancel is not over while a reset can undo it"(s) {
-    const payment = await s.lose(order(1));
-    s.cluster.anchorHeld = true;
-    await fails(s.wallet.cancel("k1", briefly(5000)), /^Unsettled/);
-    s.cluster.reset(0);
-    s.cluster.anchorHeld = false;
-    await s.enter(payment);
-    same((await s.wallet.cancel("k1")).state, "paid");
-  },
-
-  async "an order that expired is paid only if it is asked for again"(s) {
-    const payment = await s.lose(s.dated(1));
-    await s.later(21 * minute);
-    same(
-      (await s.wallet.resume("final")).map(({ state }) => state),
-      "lapsed",
-    );
-    same((await s.wallet.settle(payment, "final")).reason, "expired");
+  async "a fee over the caller's limit is not paid"(s) {
+    await fails(s.wallet.pay(order(1), "final", { maxFee: 0n }), /^Unsettled.*refused/);
     await s.paid("");
-    same((await s.wallet.sign(s.dated(1))).expires > payment.expires, "true");
-    await s.wallet.pay(s.dated(1), "final");
+  },
+
+  async "an order is built, signed and sent apart"(s) {
+    const { draft } = await s.wallet.draft(order(1));
+    const [transaction] = draft?.signedWith(hexToBytes(sign(payer, draft.hash))) ?? [];
+    same((await s.client().submit(transaction as kestrel.Transaction, "final")).status, "final");
+    const { state, draft: again } = await s.wallet.draft(order(1));
+    same([state, again], "paid,");
     await s.paid("1");
   },
 
-  async "so is one whose account a reset has undone"(s) {
-    await s.lose(s.dated(1));
-    s.cluster.ledger.head.balance = 0n;
-    await s.later(21 * minute);
-    await s.wallet.resume("final");
-    await s.states("lapsed");
-    await fails(s.wallet.cancel("k1"), /^Refusal: unknown_sender/);
-    await s.states("lapsed");
-  },
-
-  async "an order that the floor has passed is signed again, by a resume too"(s) {
-    s.cluster.ledger.tableSize = 1;
-    await s.lose(s.dated(1));
-    await s.later(0);
-    same(
-      (await s.wallet.resume("final")).map(({ state }) => state),
-      "paid",
-    );
-    await s.paid("1");
-  },
-
-  async "a store that fails after it has saved a payment leaves it unsettled"(s) {
-    const failing = s.open(s.texts, async () => {
-      if ([...s.texts.values()].some((text) => text.includes('"sent"'))) throw new Error("the disk is full");
-    });
-    await fails(failing.pay(order(1), "final"), /^Unsettled.*the disk is full/);
-    await fails(s.open(new Map(), () => Promise.reject(new Error("no room"))).pay(order(2), "final"), /store: no room/);
-  },
-
-  async "a signer that declines is asked once"(s) {
+  async "a signer that declines is asked once, and nothing leaves if the caller can't note that"(s) {
     let asked = 0;
-    const sign = () => Promise.reject(new Error(`declined ${++asked}`));
-    await fails(new kestrel.Wallet(s.client(), { address: payer, sign }).pay(order(1), "final"), /signer: declined 1$/);
+    const declining = { address: payer, sign: () => Promise.reject(new Error(`declined ${++asked}`)) };
+    await fails(new kestrel.Wallet(s.client(), declining).pay(order(1), "final"), /^Error: declined 1$/);
+    await fails(s.wallet.pay(order(1), "final", { onSending: () => Promise.reject(new Error("no room")) }), /^Error: no room/);
+    await s.paid("");
+  },
+
+  async "a signer is asked once for all nodes, and what it signs after the call is not sent"(s) {
+    let asked = 0;
+    const slow = (ms: number) => async (hash: Uint8Array<ArrayBuffer>) => {
+      asked++;
+      await s.time.pass(ms);
+      return kestrel.signerOf(payer).sign(hash);
+    };
+    await fails(
+      new kestrel.Wallet(s.client(), { address: payer, sign: slow(5000) }).pay(order(2), "final", briefly()),
+      /^GaveUp/,
+    );
+    s.cluster.stalled = true;
+    s.time.after(20_000, () => Object.assign(s.cluster, { stalled: false }));
+    await new kestrel.Wallet(s.client(), { address: payer, sign: slow(0) }).pay(order(1));
+    same(asked, "2");
+    await s.paid("1");
+  },
+
+  async "a proven payment takes two calls, however many came before"(s) {
+    await s.wallet.pay({ to, amount: 1n });
+    for (let n = 1; n <= 30; n++) {
+      const before = s.cluster.requests;
+      const debt = [order(n), s.dated(n), { amount: 1n }][n % 3] as kestrel.Order;
+      await s.wallet.pay({ ...debt, to: kestrel.formatAddress(to) }, "final");
+      // Once a minute it asks after the anchor's key.
+      if (s.cluster.requests - before !== 2)
+        same([s.cluster.requests - before, s.time.now - s.placed.getTime() > minute], "6,true");
+    }
+  },
+
+  async "a silent node costs 300 ms, and a call with no key still pays once"(s) {
+    await s.wallet.pay(order(1));
+    await s.wallet.outcome(order(1));
+    s.cluster.nodes[0].delayMs = Infinity;
+    const began = s.time.now;
+    await s.wallet.outcome(order(1));
+    same(s.time.now - began < 500, "true");
+    for (const node of s.cluster.nodes) node.delayMs = 400;
+    await s.open().pay({ to, amount: 2n });
+    await s.paid("1,2");
+  },
+
+  async "nodes that are all silent get few early calls"(s) {
+    await s.wallet.pay(order(1));
+    for (const node of s.cluster.nodes) node.delayMs = 2000;
+    const before = s.cluster.requests;
+    await Promise.all(Array.from({ length: 100 }, () => s.wallet.outcome(order(1))));
+    same(s.cluster.requests - before, "110");
   },
 
   async "a wrong clock is set right by the nodes"(s) {
@@ -207,25 +197,10 @@ export const cases: Stories = {
     await s.wallet.pay(order(2, { placed: new Date(s.time.now - 2000) }), "final");
   },
 
-  async "a node's copy of a payment is not kept with a spoilt signature"(s) {
-    const { payment } = await s.open().pay(order(1), "final");
-    s.cluster.nodes[0].lying = true;
-    s.cluster.lie = (_, [status, said]) => [status, JSON.parse(kestrel.toJSON(said).replace(payment.signature, "1".repeat(128)))];
-    same((await s.wallet.pay(order(1), "final")).payment.signature, payment.signature);
-    same((await s.wallet.settle(await s.wallet.sign(order(1)), "final")).status, "final");
-  },
-
-  async "sign gives no unsigned payment for an order that was dropped"(s) {
-    await s.open().pay(order(500_000), "final");
-    await s.time.pass(2000);
-    s.cluster.prune();
-    await fails(s.wallet.sign(order(500_000)), /the order was dropped/);
-  },
-
   async "a fast proxy's clock makes no cancel send its payment"(s) {
     await s.lose(order(1));
     s.cluster.dateAheadMs = 45 * minute;
-    same((await s.wallet.cancel("k1")).state, "cancelled");
+    same((await s.wallet.cancel(order(1))).state, "cancelled");
     await s.paid("0");
   },
 
@@ -285,7 +260,7 @@ export const cases: Stories = {
     await paying;
   },
 
-  async "one node is enough for a new book, and a dated order needs no anchor to enter"(s) {
+  async "one node is enough, and a dated order needs no anchor to enter"(s) {
     for (const node of s.cluster.nodes.slice(0, 2)) node.down = true;
     await s.wallet.pay(order(1), "final", briefly(5000));
     s.cluster.anchorDown = true;
@@ -293,28 +268,14 @@ export const cases: Stories = {
     same(s.cluster.ledger.uses.length, "2");
   },
 
-  async "an order costs the same calls however many came before, and old ones leave the list but still pay once"(s) {
-    const costs = [];
-    for (let n = 1; n <= 120; n++) {
-      const before = s.cluster.requests;
-      await s.wallet.pay(order(n), "committed");
-      costs.push(s.cluster.requests - before);
-    }
-    same(Math.max(...costs.slice(20)) <= Math.max(...costs.slice(0, 20)) + 3, "true");
-    same((await s.wallet.orders()).length <= 52, "true");
-    const before = s.cluster.requests;
-    same((await s.wallet.pay(order(1), "final")).status, "final");
-    same(s.cluster.requests, String(before));
-  },
-
   async "history gives each row once, whatever one node says"(s) {
-    for (let n = 1; n <= 12; n++) await s.wallet.pay(order(n), "final");
+    for (let n = 1; n <= 12; n++) await s.enter(s.plainly(s.dated(n)));
     s.cluster.nodes[0].lying = true;
     const lies: ((rows: unknown[]) => object)[] = [
       (rows) => ({ payments: [rows[0], ...rows.slice(0, -1)] }),
       (rows) => ({ payments: rows.toReversed() }),
       () => ({ next: `0-0-${"0".repeat(16)}` }),
-      () => ({ payments: [{ payment: { ...s.cluster.posted[0], amount: 99n } }] }),
+      () => ({ payments: [{ payment: s.plainly(s.dated(99)) }] }),
     ];
     for (const lie of lies) {
       s.cluster.lie = (_, [status, said]) => {

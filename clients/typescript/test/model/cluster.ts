@@ -1,11 +1,13 @@
 // Three nodes and an anchor, which answer in place of fetch.
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { digest } from "../../src/digest.js";
 import { kindOf } from "../../src/kinds.js";
-import { type Payment, parsePayment, toJSON } from "../../src/shapes.js";
-import { type Block, idOf, Ledger } from "./ledger.js";
+import { type Payment, toJSON } from "../../src/shapes.js";
+import { type Block, idOf, Ledger, mayEnter, unopened } from "./ledger.js";
 import { type Answer, ModelNode, refusal, restMs } from "./node.js";
 import type { Time } from "./time.js";
+import { read } from "./transactions.js";
 
 export class Cluster {
   readonly ledger: Ledger;
@@ -25,6 +27,10 @@ export class Cluster {
   dateAheadMs = 0;
   anchorDelayMs = 0;
   requests = 0;
+  /** The longest body that a proxy before the nodes lets through. */
+  mostBodyBytes = Infinity;
+  /** How many transactions a block takes. */
+  mostInBlock = Infinity;
   /** Changes a true answer of a node that is lying. */
   lie = (url: URL, truth: Answer, node: ModelNode): Answer => this.#drawLie(url, truth, node);
   #carry: Block[] = [];
@@ -88,7 +94,9 @@ export class Cluster {
     );
     ledger.commit(
       time.now,
-      drawn.map(({ payment }) => payment),
+      [...new Set(drawn.map(({ payment }) => payment))]
+        .filter((payment) => mayEnter(payment, ledger.head) || kindOf(payment) === "nonce")
+        .slice(0, this.mostInBlock),
     );
   }
 
@@ -101,14 +109,15 @@ export class Cluster {
     };
     signal?.throwIfAborted();
     this.requests++;
-    const payment = body ? parsePayment(String(body)) : undefined;
-    if (payment) this.posted.push(payment);
-    if (payment && time.now < (this.#restsUntil.get(url.host) ?? 0)) this.hasty++;
+    const payments = paymentsIn(url, body);
+    this.posted.push(...payments);
+    if (payments.length && time.now < (this.#restsUntil.get(url.host) ?? 0)) this.hasty++;
+    if (body instanceof Uint8Array && body.length > this.mostBodyBytes) return { status: 413, headers: new Map() };
     const node = this.nodes[Number(url.host[1])];
     const delayMs = node ? node.delayMs : this.anchorDelayMs;
-    if (delayMs) await time.pass(delayMs);
+    for (const end = time.now + delayMs; time.now < end && !signal?.aborted; ) await time.pass(100);
     await leg(node ? node.down : this.anchorDown || url.host === "dead");
-    let answer = !node ? this.#ofAnchor(url.searchParams) : payment ? node.post(payment) : node.get(url);
+    let answer = node ? await this.#ofNode(node, url, body, payments, signal) : this.#ofAnchor(url.searchParams);
     if (node?.lying) answer = this.lie(url, answer, node);
     else if (answer[0] === 200) this.#answersLike(url).push(answer);
     const ledger = node?.ledger ?? this.ledger;
@@ -131,6 +140,33 @@ export class Cluster {
     return { status, headers, body: { getReader: () => ({ read }) } };
   }
 
+  async #ofNode(node: ModelNode, url: URL, body: unknown, payments: Payment[], signal?: AbortSignal | null): Promise<Answer> {
+    const [{ searchParams: query }, [first]] = [url, payments];
+    if (url.pathname === "/v1/unopened") {
+      const { addresses }: { addresses: string[] } = JSON.parse(String(body));
+      return [200, { places: addresses.flatMap((address, place) => (address === unopened ? place : [])) }];
+    }
+    if (body instanceof Uint8Array) {
+      if (node.busy && first) return node.post(first, query);
+      const answers = payments.map((payment) => node.post(payment, query));
+      return [
+        200,
+        { refused: answers.flatMap(([status, said], place) => (status === 200 ? [] : { ...(said as object), places: [place] })) },
+      ];
+    }
+    let answer = first ? node.post(first, query) : node.get(url);
+    for (
+      const end = this.time.now + Number.parseInt(query.get("timeout") ?? "0", 10);
+      this.time.now < end && !signal?.aborted;
+    ) {
+      const { id = "", status, reason } = answer[1] as Record<string, string>;
+      if (!status || reason === "given_up" || ["final", "dropped", query.get("wait")].includes(status)) break;
+      await this.time.pass(100);
+      answer = node.receipt(id, "", query);
+    }
+    return answer;
+  }
+
   #answersLike({ pathname }: URL): Answer[] {
     const kind = pathname.replace(/\/[0-9a-f-]+(?=\/|$)/g, "/*");
     if (!this.#answers.has(kind)) this.#answers.set(kind, []);
@@ -146,7 +182,10 @@ export class Cluster {
     return time.pick<() => Answer>([
       () => truth,
       () => time.pick(this.#answersLike(url)) ?? truth,
-      () => refusal(422, time.pick(["expired", "order_closed", "needs_conversion", "gone", "not_found", "unknown_sender"])),
+      () => refusal(422, time.pick(["expired", "order_closed", "gone", "not_found", "unknown_sender"])),
+      () => refusal(422, "refused", { refusal: time.pick(["funds", "id_taken", "cutover"]) }),
+      () => [200, { ...page, [time.pick(["decided", "table", "proof"])]: undefined }],
+      () => [200, { ...page, decided: (time.pick(this.#answersLike(url))?.[1] as { decided?: unknown })?.decided }],
       () => (page.payments ? [200, { ...page, payments: page.payments.map(() => time.pick(page.payments ?? [])) }] : truth),
       () => (url.searchParams.has("since") ? node.get(later) : truth),
     ])();
@@ -157,4 +196,13 @@ export class Cluster {
     const block = this.ledger.blocks[Number(query.get("height"))];
     return block && block.header.height <= this.ledger.anchored ? [200, this.ledger.entryOf(block)] : refusal(404, "not_found");
   }
+}
+
+function paymentsIn({ pathname }: URL, body: unknown): Payment[] {
+  if (pathname !== "/v1/transactions") return [];
+  if (!(body instanceof Uint8Array)) return [read(JSON.parse(String(body)).transaction)];
+  const [all, lengths] = [[] as Payment[], new DataView(body.buffer)];
+  for (let at = 0; at < body.length; at += 4 + lengths.getUint32(at))
+    all.push(read(bytesToHex(body.subarray(at + 4, at + 4 + lengths.getUint32(at)))));
+  return all;
 }

@@ -10,5 +10,5 @@ export const ed25519 = {
   sign,
   verify: (signature: Uint8Array, message: Uint8Array, key: Uint8Array) =>
     bytesToHex(signature) === bytesToHex(sign(message, key)),
-  Point: { fromHex: () => ({ isSmallOrder: () => false, isTorsionFree: () => true }) },
+  Point: { Fn: { ORDER: 1n }, fromHex: () => ({ isSmallOrder: () => false, isTorsionFree: () => true }) },
 };

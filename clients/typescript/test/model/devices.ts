@@ -1,39 +1,50 @@
-// Stories of a book that is lost, old or one of several, and of nodes that have forgotten.
+// Stories of several devices, of resets, and of nodes that have forgotten or lie. Each is played with all three kinds of order.
 
-import type * as kestrel from "../../src/index.js";
-import type { Use } from "./ledger.js";
-import { briefly, day, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
+import { briefly, type Debt, fails, minute, order, type Scene, type Stories, same } from "./scene.js";
+import { txOf } from "./transactions.js";
 
-/** Plays a story with an order that has no date, and then with one that has. */
-const bothWays = (
-  story: (s: Scene, debt: (n: number) => kestrel.Order & { key: string }) => Promise<void>,
-  name: string,
-): Stories => ({
-  [name]: (s) => story(s, order),
-  [`${name}, if it is dated`]: (s) => story(s, s.dated),
-});
-
-const eitherWay: Record<string, Parameters<typeof bothWays>[0]> = {
-  async "a lost book does not pay again what only a node that is down holds"(s, debt) {
-    s.cluster.replay([await s.lose(debt(1))]);
-    s.cluster.nodes[0].down = true;
-    await s.later(minute);
-    await s.open().pay(debt(1), "final");
+const anyWay: Record<string, (s: Scene, debt: (n: number) => Debt) => Promise<void>> = {
+  async "a key pays once, and only on its first terms"(s, debt) {
+    same((await s.wallet.outcome(debt(1))).state, "unpaid");
+    same((await s.wallet.pay(debt(1))).earlier, "false");
+    const { status, earlier } = await s.open().pay(debt(1), "committed");
+    same([status, earlier], "final,true");
+    await fails(s.open().pay({ ...debt(1), reference: 7n }), /^KeyReused/);
+    await fails(s.open().outcome({ ...debt(1), amount: 7n }), /^KeyReused/);
     await s.paid("1");
   },
 
-  async "a second device does not pay again what a reset has revoked, and the first goes on"(s, debt) {
+  async "devices that race each hear that it paid, or that other terms did"(s, debt) {
+    const racing = [1n, 1n, 2n, 2n].map(async (amount, i) => {
+      await s.time.pass(700 * i);
+      return s
+        .open()
+        .pay({ ...debt(1), amount })
+        .then(
+          ({ status }) => status,
+          ({ name }) => name,
+        );
+    });
+    same(await Promise.all(racing), "final,final,KeyReused,KeyReused");
+    await s.paid("1");
+  },
+
+  async "a new device does not pay again what only a node that is down holds"(s, debt) {
+    s.cluster.replay([await s.lose(debt(1))]);
+    s.cluster.nodes[0].down = true;
+    await s.later(minute);
+    await s.open().pay(debt(1));
+    await s.paid("1");
+  },
+
+  async "nor what a reset has revoked, though a node on the old fork shows it"(s, debt) {
     s.cluster.anchorHeld = true;
     await s.wallet.pay(debt(1), "committed");
     s.cluster.nodes[0].stranded = s.cluster.ledger.copy();
     s.cluster.reset(0);
     s.cluster.anchorHeld = false;
-    await s.time.pass(3000);
-    const { id } = await s.open().pay(debt(1), "final");
-    s.cluster.nodes[0].stranded = undefined;
-    await s.wallet.pay(debt(2), "final", briefly(5000));
-    same((await s.wallet.pay(debt(1), "final")).id, id);
-    await s.paid("1,2");
+    for (const wallet of [s.open(), s.wallet]) same((await wallet.pay(debt(1))).status, "final");
+    await s.paid("1");
   },
 
   async "nor what a reset is about to carry"(s, debt) {
@@ -41,209 +52,181 @@ const eitherWay: Record<string, Parameters<typeof bothWays>[0]> = {
     await s.wallet.pay(debt(1), "committed");
     s.cluster.resetAndCarry();
     s.cluster.anchorHeld = false;
-    await s.open().pay(debt(1), "final");
+    await s.open().pay(debt(1));
     await s.paid("1");
   },
 
-  async "an order that another book has paid meanwhile is not paid by a resume"(s, debt) {
+  async "a node that is left behind does not make a paid order unpaid"(s, debt) {
+    s.cluster.nodes[0].stranded = s.cluster.ledger.copy();
+    await s.wallet.pay(debt(1));
+    same((await s.open().outcome(debt(1))).state, "paid");
+    await s.open().pay(debt(1));
+    await s.paid("1");
+  },
+
+  async "a cancel beats a transaction that no node has, for every device, and sends no other order"(s, debt) {
+    const lost = await s.lose(debt(2));
     await s.lose(debt(1));
-    await s.later(minute);
-    await s.open().pay(debt(1), "committed");
-    same(
-      (await s.wallet.resume("final")).map(({ state }) => state),
-      "paid",
-    );
-    await s.paid("1");
+    s.cluster.posted.splice(0, Infinity, lost);
+    same((await s.wallet.cancel(debt(2))).state, "cancelled");
+    await fails(s.open().pay(debt(2)), /^Cancelled/);
+    await s.wallet.pay(debt(3));
+    await s.paid("0,3");
   },
 
-  async "other terms are refused by name on another device, and the book takes the ledger's"(s, debt) {
-    await s.open().pay(debt(1), "final");
-    await fails(s.wallet.pay({ ...debt(1), amount: 2n }, "final"), /^KeyReused.*"k1" is already an order of 1 /);
-    same((await s.wallet.pay(debt(1), "final")).status, "final");
-    await s.paid("1");
-  },
-
-  async "a cancel and an overdraft hold for every device, even once they are pruned"(s, debt) {
-    await s.open().cancel(debt(1));
-    await s.open().pay(debt(500_000), "final");
-    s.cluster.ledger.deposit = 500_000n;
-    for (const prune of [false, true]) {
-      if (prune) s.cluster.prune();
-      await fails(s.open().pay(debt(1), "final"), /^Cancelled/);
-      same((await s.open().pay(debt(500_000), "final")).reason, "insufficient_funds");
-    }
+  async "a cancel ends the call that is paying"(s, debt) {
+    const cancel = await s.lost((options) => s.open().cancel(debt(1), options));
+    for (const node of s.cluster.nodes) node.busy = true;
+    const paying = fails(s.wallet.pay(debt(1)), /^Cancelled/);
+    await s.enter(...cancel);
+    await paying;
     await s.paid("0");
   },
 
-  async "a paid order whose terms are pruned is neither paid again nor called paid"(s, debt) {
-    await s.open().pay(debt(1), "final");
-    s.cluster.prune();
-    await fails(s.wallet.pay(debt(1), "final"), /the ledger has paid this order.*name an archive/);
-    await s.states("unverified");
-    s.cluster.nodes[2].first = 1;
-    same((await s.wallet.pay(debt(1), "final")).status, "final");
-  },
-
-  async "what the ledger has forgotten is found in an archive, or refused"(s, debt) {
-    for (let n = 1; n <= 7; n++) await s.open().pay(debt(n), "final");
-    await s.forget();
-    for (const n of [1, 8]) await fails(s.wallet.pay(debt(n), "final"), /no node shows all.*name an archive/);
-    Object.assign(s.cluster.nodes[2], { first: 1, down: true });
-    await fails(s.wallet.pay(debt(8), "final"), /ask again once http:..n2.* answers/);
-    await fails(s.wallet.waiveUnseen(briefly(5000)), /nothing was waived/);
-    s.time.after(5000, () => Object.assign(s.cluster.nodes[2], { down: false }));
-    for (const n of [8, 1]) await s.wallet.pay(debt(n), "final");
-    await s.paid("1,2,3,4,5,6,7,8");
-  },
-
-  async "an archive that leaves a row out is not believed"(s, debt) {
-    for (const n of [1, 2]) await s.open().pay(debt(n), "final");
-    await s.forget();
-    Object.assign(s.cluster.nodes[0], { first: 1, lying: true });
-    s.cluster.lie = (url, [status, said]) => {
-      const { payments } = said as { payments?: unknown[] };
-      return [status, /orders\/\d/.test(url.pathname) ? {} : { ...(said as object), payments: payments?.slice(0, 1) }];
-    };
-    await fails(s.wallet.pay(debt(3), "final"), /no node shows all/);
-    await s.paid("1,2");
-  },
-
-  async "nor is one that gives the proof of another order with the same terms"(s, debt) {
-    await s.open().pay(debt(1), "final");
-    await s.forget();
-    const { ledger, nodes } = s.cluster;
-    Object.assign(nodes[0], { first: 1, lying: true });
-    s.cluster.lie = (url, truth) =>
-      /orders\/\d/.test(url.pathname) ? [200, { proof: ledger.inclusion(ledger.uses[0] as Use) }] : truth;
-    await s.wallet.pay({ ...debt(1), key: "next month" }, "final");
-    await s.paid("1,1");
-  },
-
-  async "an intact book needs no archive, after a reset, a carry, a void and a slow anchor"(s, debt) {
-    await s.wallet.pay(debt(1), "final");
-    await s.wallet.cancel(debt(9));
-    for (const [n, reset] of [
-      [2, () => {}],
-      [3, () => s.cluster.resetAndCarry()],
-    ] as const) {
-      s.cluster.anchorHeld = true;
-      await s.wallet.pay(debt(n), "committed");
-      reset();
-      s.cluster.anchorHeld = false;
-      await s.time.pass(3000);
-      s.cluster.reset(1);
-      await s.forget();
-    }
-    s.cluster.anchorDelayMs = 600;
-    await s.open(s.texts).pay(debt(4), "final");
-    await s.states("paid,cancelled,paid,paid,paid");
-    await s.paid("1,0,2,3,4");
-  },
-};
-
-export const devices: Stories = {
-  ...Object.assign({}, ...Object.entries(eitherWay).map(([name, story]) => bothWays(story, name))),
-
-  async "a dated order needs no history, and a key that a wallet made repeats from anywhere"(s) {
-    await s.open().pay(order(1), "final");
-    await s.forget();
-    const { key, id } = await s.open().pay({ to, amount: 2n }, "final", briefly(4000));
-    same((await s.open().pay({ key, to, amount: 2n }, "final")).id, id);
-    await s.paid("1,2");
-  },
-
-  async "two devices that take turns need no history while the table lasts"(s) {
-    const other = s.open();
-    for (let n = 1; n <= 6; n++) {
-      await (n % 2 ? s.wallet : other).pay(order(n), "final");
-      await s.later(day / 3);
-      s.cluster.prune();
-    }
-    await fails(s.wallet.pay(order(2), "final"), /the ledger has paid this order/);
-    await s.paid("1,2,3,4,5,6");
-  },
-
-  async "a browser that loses its data at any step pays nothing again"(s) {
-    await s.wallet.pay(order(1), "final");
-    await s.later(2 * day);
-    await s.wallet.pay(order(2), "final");
-    const backup = new Map(s.texts);
-    for (const name of backup.keys()) if (name.includes("-orders")) backup.delete(name);
-    await s.wallet.pay(order(3), "final");
-    for (let steps = 1; steps < 25; steps++) {
-      let taken = 0;
-      const texts = new Map(backup);
-      const wallet = s.open(texts, async () => void (++taken === steps && texts.clear()));
-      for (const n of [3, 1]) same((await wallet.pay(order(n), "final")).status, "final");
-    }
-    await s.paid("1,2,3");
-  },
-
-  async "a cancel pays nothing if an older book is put back meanwhile"(s) {
-    await s.wallet.sign(order(1));
-    const backup = new Map(s.texts);
-    s.cluster.stalled = true;
-    const cancelling = s.wallet.cancel("k1");
-    await s.time.pass(1000);
-    for (const [name, text] of backup) s.texts.set(name, text);
-    for (const node of s.cluster.nodes) node.restart();
-    await s.time.pass(10_000);
-    s.cluster.stalled = false;
-    same((await cancelling).state, "cancelled");
-  },
-
-  async "an undated order reads a large table in parts"(s) {
-    await Promise.all([1, 2, 3, 4, 5].map((n) => s.open().pay(order(n), "final")));
-    await s.time.pass(2000);
-    s.cluster.prune();
-    for (const node of s.cluster.nodes) node.mostRecords = 2;
-    await s.wallet.pay(order(6), "final");
-    for (const n of [1, 2, 3, 4, 5]) await fails(s.wallet.pay(order(n), "final"), /^NeedsArchive: the ledger has paid/);
-  },
-
-  async "a waiver gives up nothing that the table still has"(s) {
-    await s.open().pay(order(1), "final");
-    await s.later(2 * day);
-    await s.open().pay(order(2), "final");
-    await s.time.pass(2000);
-    s.cluster.prune();
-    same(await s.wallet.waiveUnseen(), "1");
-    await fails(s.wallet.pay(order(2), "final"), /^NeedsArchive: the ledger has paid/);
-    await s.wallet.pay(order(3), "final");
-    await s.paid("1,2,3");
-  },
-
-  async "nor a lapsed order of this book"(s) {
-    await s.lose(order(1));
-    await s.later(21 * minute);
-    await s.wallet.resume("final");
-    await s.open().pay(order(1), "final");
-    await s.forget();
-    same(await s.wallet.waiveUnseen(), "1");
-    await fails(s.wallet.pay(order(1), "final"), /^NeedsArchive/);
+  async "a cancel that comes too late says so"(s, debt) {
+    await s.enter(await s.lose(debt(1)));
+    same((await s.wallet.cancel(debt(1))).state, "paid");
     await s.paid("1");
   },
 
-  async "a resume finds that another device has paid a lapsed order"(s) {
-    await s.lose(s.dated(1));
-    await s.later(21 * minute);
-    for (let looks = 0; looks < 2; looks++) await s.wallet.resume("final");
-    await s.states("lapsed");
-    await s.open().pay(s.dated(1), "final");
-    await s.wallet.resume("final");
-    await s.states("paid");
+  async "a cancel is not over while a reset can undo it"(s, debt) {
+    const lost = await s.lose(debt(1));
+    s.cluster.anchorHeld = true;
+    await fails(s.wallet.cancel(debt(1), briefly(5000)), /^Unsettled/);
+    same((await s.wallet.outcome(debt(1))).state, "unpaid");
+    s.cluster.reset(0);
+    s.cluster.anchorHeld = false;
+    await s.enter(lost);
+    same((await s.wallet.cancel(debt(1))).state, "paid");
   },
 
-  async "a waiver lets new orders through, but not one that this book had sent"(s) {
-    await s.lose(order(3));
-    await s.enter(await s.lose(order(1)));
-    await s.forget();
-    await fails(s.wallet.pay(order(2), "final"), /^NeedsArchive/);
-    same(await s.wallet.waiveUnseen(), "1");
-    await s.wallet.pay(order(2), "final");
-    await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*name an archive/);
-    s.cluster.nodes[2].first = 1;
-    for (const n of [1, 3]) await s.wallet.pay(order(n), "final");
-    await s.paid("1,2,3");
+  async "a cancel holds once its entry is pruned"(s, debt) {
+    await s.wallet.cancel(debt(1));
+    s.cluster.prune();
+    await fails(s.open().pay(debt(1)), /^Cancelled/);
+  },
+
+  async "an order that expired is paid only if it is asked for again"(s, debt) {
+    await s.lose(debt(1));
+    await s.later(21 * minute);
+    await s.paid("");
+    await s.wallet.pay(debt(1));
+    await s.paid("1");
+  },
+
+  async "a call signs again what expires or falls under the floor meanwhile"(s, debt) {
+    s.cluster.ledger.tableSize = 1;
+    for (const [n, ms] of [0, 21 * minute].entries()) {
+      for (const node of s.cluster.nodes) node.busy = true;
+      const paying = s.wallet.pay(debt(n + 1), "final", briefly(30 * minute));
+      await s.time.pass(1000);
+      await s.later(ms);
+      for (const node of s.cluster.nodes) node.busy = false;
+      await paying;
+    }
+    await s.paid("1,2");
+  },
+
+  async "the proof of another order with the same terms is not believed"(s, debt) {
+    await s.wallet.pay(debt(1));
+    const [liar, told] = [s.cluster.nodes[0], {} as Record<string, object>];
+    liar.lying = true;
+    s.cluster.lie = ({ pathname }, [status, said]) => {
+      const { decided } = said as { decided?: object };
+      told.decided ??= decided as object;
+      return [
+        status,
+        pathname === "/v1/transactions"
+          ? { id: s.wallet.address, status: "final", proof: told.decided }
+          : { ...(said as object), ...told },
+      ];
+    };
+    await s.open().pay(debt(1));
+    same((await s.open().pay({ ...debt(2), amount: 1n })).earlier, "false");
+    await s.paid("1,1");
+  },
+
+  async "what the table has forgotten is found in an archive"(s, debt) {
+    await s.wallet.pay(debt(1));
+    await s.later(2 * 24 * 60 * minute);
+    s.cluster.prune(s.cluster.nodes.slice(0, 2));
+    same((await s.open().pay(debt(1))).earlier, "true");
+    await s.open().pay(debt(2));
+    await s.paid("1,2");
   },
 };
+
+const made = (s: Scene) => {
+  const ids = Array.from({ length: 4 }, () => s.wallet.newId());
+  return (n: number) => order(n, { key: ids[n] ?? "" });
+};
+
+export const devices: Stories = {
+  async "a lasting order needs no history, however many dated ones came before"(s) {
+    await s.wallet.pay(order(1));
+    await Promise.all(Array.from({ length: 40 }, (_, n) => s.wallet.pay(s.dated(2, { key: `d${n}` }))));
+    await s.forget();
+    same((await s.open().pay(order(1))).earlier, "true");
+    await fails(s.open().pay(order(1, { amount: 2n })), /^KeyReused/);
+    await s.open().pay(order(3));
+    await s.paid(`1,${"2,".repeat(40)}3`);
+  },
+
+  async "a dated order whose terms are pruned is neither paid again nor called paid"(s) {
+    await s.wallet.pay(s.dated(1));
+    s.cluster.prune();
+    await fails(s.open().pay(s.dated(1)), /^NeedsArchive.*something has paid/s);
+    await fails(s.open().outcome(s.dated(1)), /^NeedsArchive/);
+    same((await s.open().cancel(s.dated(1))).state, "paid");
+    await s.forget();
+    await fails(s.open().pay(s.dated(1)), /^NeedsArchive/);
+    s.cluster.nodes[2].down = true;
+    await fails(s.open().pay(s.dated(1), "final", briefly(5000)), /^GaveUp/);
+    await s.paid("1");
+  },
+
+  async "a step that is not its envelope's is not believed"(s) {
+    await s.wallet.pay(s.dated(1));
+    s.cluster.nodes[0].lying = true;
+    for (const step of ["0000000102", "000000020203", "0000000103"]) {
+      s.cluster.lie = (_, [status, said]) => {
+        const { decided } = said as { decided?: { transaction: string } };
+        return [
+          status,
+          { ...(said as object), decided: decided && { ...decided, transaction: decided.transaction.slice(0, 2 * 173) + step } },
+        ];
+      };
+      same((await s.open().pay(s.dated(1))).status, "final");
+    }
+  },
+
+  async "nor is a cancel that never entered, under the payment's proof"(s) {
+    const [cancel] = await s.lost((options) => s.wallet.cancel(s.dated(1), options));
+    await s.wallet.pay(s.dated(1));
+    s.cluster.nodes[0].lying = true;
+    s.cluster.lie = (_, [status, said]) => {
+      const { decided } = said as { decided?: object };
+      return [status, { ...(said as object), decided: { ...decided, transaction: cancel && txOf(cancel)?.bytes } }];
+    };
+    same((await s.open().pay(s.dated(1))).status, "final");
+  },
+
+  async "a table that starts after the order's date is not believed"(s) {
+    await s.wallet.pay(s.dated(1));
+    await s.later(2 * 24 * 60 * minute);
+    for (const node of s.cluster.nodes) node.lying = true;
+    s.cluster.lie = (url, truth, node) => {
+      url.searchParams.set("since", String(Math.floor(s.time.now / 1000) - 60));
+      url.searchParams.set("dated", "1-1");
+      return url.pathname.endsWith("/records") ? node.get(url) : truth;
+    };
+    await fails(s.open().pay(s.dated(1), "final", briefly(5000)), /^GaveUp.*starts only after/s);
+    await s.paid("1");
+  },
+};
+
+for (const [name, story] of Object.entries(anyWay)) {
+  devices[name] = (s) => story(s, order);
+  devices[`${name}, if it is dated`] = (s) => story(s, s.dated);
+  devices[`${name}, if its ID was made`] = (s) => story(s, made(s));
+}

@@ -1,13 +1,14 @@
-// A chain with one validator and one paying account, which keeps the rule for orders and makes true proofs.
+// A chain with one validator and one paying account, which keeps the rules for plain orders and transactions and makes true proofs.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { digest } from "../../src/digest.js";
 import type { Genesis } from "../../src/genesis.js";
 import { batchID, entryHash, paymentID, setHash, termsHash, voteHash, zero } from "../../src/hashes.js";
-import { signerOf } from "../../src/key.js";
 import { expiryOf, isConversion, keyOf, kindOf, sinceOf } from "../../src/kinds.js";
-import type { Batch, Header, Hex, Holding, Payment } from "../../src/shapes.js";
-import { Table } from "./table.js";
+import { type Batch, type Header, type Hex, type Holding, max, type Payment } from "../../src/shapes.js";
+import { ed25519 } from "./curves.js";
+import { type Held, Table } from "./table.js";
+import { enter, noPast, noPlain, refusalOf, supplyRootOf, txOf } from "./transactions.js";
 
 export const payer = digest("payer");
 /** The one address that has no account. */
@@ -17,7 +18,7 @@ const validators = [{ key: validator, stake: 1n }];
 const set_hash = setHash(validators);
 const [usedNonces, converted] = [1n << 51n, 1n << 52n];
 
-export const sign = (key: Hex, hash: Hex) => bytesToHex(signerOf(key).sign(hexToBytes(hash)) as Uint8Array);
+export const sign = (key: Hex, hash: Hex) => bytesToHex(ed25519.sign(hexToBytes(hash), hexToBytes(key)));
 export const idOf = (payment: Omit<Payment, "signature">): Hex => paymentID(chainID, payment);
 
 /** A payment in a block. */
@@ -33,18 +34,25 @@ export interface Block extends Holding {
   header: Header;
   batch: Batch;
   table: Table;
+  /** What it adds to the table. */
+  fresh: Held[];
+  /** The lasting records, by key. */
+  records: Map<Hex, Hex>;
+  holds: Map<bigint, bigint>;
   /** The levels of the receipts' tree, from the leaves up. */
   tree: Hex[][];
   uses: Use[];
 }
 
 /** Reports whether a payment may enter on top of a block, whatever the time. */
-export function mayEnter(payment: Payment, { nonce, table, uses }: Block, withUses = false): boolean {
+export function mayEnter(payment: Payment, block: Block, withUses = false): boolean {
+  const [{ nonce, table, fresh }, tx] = [block, txOf(payment)];
+  if (tx) return !refusalOf(tx, withUses ? block : { ...block, fresh: [] });
+  if (nonce & noPlain) return false;
   if (kindOf(payment) === "nonce") return payment.nonce === nonce;
   const [key, since] = [keyOf(payment), sinceOf(payment)];
   if (since <= table.floor || table.bars(key, since)) return false;
-  const isRival = (other: Payment) => keyOf(other) === key || (isConversion(other) && sinceOf(other) >= since);
-  if (withUses && uses.some((use) => kindOf(use.payment) !== "nonce" && isRival(use.payment))) return false;
+  if (withUses && fresh.some((held) => held.key === key || (!held.key && held.since >= since))) return false;
   return isConversion(payment) ? nonce === payment.reference : nonce === 0n || nonce >= converted;
 }
 
@@ -56,6 +64,8 @@ export class Ledger {
   /** What the next block adds to the account, and how many orders of other payers it has. */
   deposit: bigint;
   strangers = 0;
+  /** What the next block makes of the account, as a migration would. */
+  migration: ((block: Block) => void) | undefined;
   /** How many records the table keeps. */
   tableSize = 10_000;
 
@@ -83,22 +93,31 @@ export class Ledger {
   commit(now: number, waiting: Payment[]): void {
     const [last, second] = [this.blocks.at(-1), BigInt(Math.floor(now / 1000))];
     const before = { balance: (last?.balance ?? 0n) + this.deposit, nonce: last?.nonce ?? 0n, table: last?.table ?? new Table() };
-    const block = { ...before, uses: [] as Use[] } as Block;
+    const lasting = { records: new Map(last?.records), holds: new Map(last?.holds) };
+    const block = { ...before, ...lasting, uses: [] as Use[], fresh: [] as Held[] } as Block;
+    this.migration?.(block);
+    this.migration = undefined;
     for (const payment of block.balance + block.nonce ? waiting : []) {
-      const isOrder = kindOf(payment) !== "nonce";
-      if (second > expiryOf(payment) || (isOrder && second < sinceOf(payment)) || !mayEnter(payment, block, true)) continue;
-      const paid = payment.amount + 1n <= block.balance;
-      if (paid) block.balance -= payment.amount + 1n;
+      const [isOrder, tx] = [kindOf(payment) !== "nonce", txOf(payment)];
+      const from = tx ? max(tx.since, tx.date) : isOrder ? sinceOf(payment) : 0n;
+      if (second > expiryOf(payment) || second < from || !mayEnter(payment, block, true)) continue;
+      const paid = !!tx || payment.amount + 1n <= block.balance;
       block.uses.push({ id: idOf(payment), payment, paid, index: block.uses.length, block });
-      block.nonce = (block.nonce + 1n) | (isOrder ? converted : 0n) | (isConversion(payment) ? usedNonces : 0n);
+      if (tx) {
+        enter(tx, block);
+        continue;
+      }
+      if (paid) block.balance -= payment.amount + 1n;
+      const outcome = { order: paid ? 0n : 1n, void: 2n }[kindOf(payment) as string] ?? 3n;
+      if (isOrder) block.fresh.push({ account: 0n, key: keyOf(payment), since: sinceOf(payment), outcome });
+      block.nonce = ((block.nonce + 1n) & ~noPast) | (isOrder ? converted : 0n) | (isConversion(payment) ? usedNonces : 0n);
     }
-    const orders = block.uses.filter(({ payment }) => kindOf(payment) !== "nonce");
-    block.table = block.table.with(second, orders, this.strangers, this.tableSize);
+    block.table = block.table.with(second, block.fresh, this.strangers, this.tableSize);
     [this.deposit, this.strangers] = [0n, 0];
     block.tree = treeOf(block.uses.map(({ id, paid }) => digest("kestrel/receipt", [id], [paid])));
     const seq = BigInt(this.blocks.length);
     const leaf = digest("kestrel/accounts/v1", [digest("kestrel/addresses/v1", [payer])], [block.balance, block.nonce]);
-    const { annex } = block.table;
+    const annex = annexOf(block);
     block.batch = {
       parent: last?.header.tip.id ?? zero,
       seq,
@@ -134,8 +153,8 @@ export class Ledger {
   }
 
   accountProof() {
-    const { balance, nonce, table } = this.final;
-    return { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: table.annex ? [table.annex] : [] };
+    const [{ balance, nonce }, annex] = [this.final, annexOf(this.final)];
+    return { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: annex ? [annex] : [] };
   }
 
   entryOf({ header }: Block): object {
@@ -167,6 +186,11 @@ export class Ledger {
     const vote = { header, round: 0n, step: 3n, signers: [0n], signatures: [] };
     return { batches: [batch], certificate: { ...vote, signatures: [sign(validator, voteHash(chainID, vote))] } };
   }
+}
+
+function annexOf(block: Block): Hex | undefined {
+  const parts = [block.table.root, zero, supplyRootOf(block)];
+  return parts.every((part) => part === zero) ? undefined : digest("kestrel/annex/v1", parts);
 }
 
 function treeOf(level: Hex[]): Hex[][] {

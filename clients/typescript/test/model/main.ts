@@ -1,13 +1,13 @@
-// Prints how each story ended, for model_test.go. Its arguments are the first seed, how many to play, and any open story to play instead.
+// Prints how each story ended, for model_test.go. Its arguments are the first seed and how many to play.
 
 import { cases } from "./cases.js";
-import { converting } from "./converting.js";
 import { devices } from "./devices.js";
 import { Model } from "./draws.js";
-import { open } from "./open.js";
+import { former } from "./former.js";
+import { names } from "./names.js";
+import { payrolls } from "./payrolls.js";
 import { retired } from "./retired.js";
 import { Scene } from "./scene.js";
-import { spelling } from "./spelling.js";
 import { Time } from "./time.js";
 
 declare const process: { argv: string[] };
@@ -28,8 +28,7 @@ function saw(what: string): void {
 }
 
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
-const named = Object.entries(open).filter(([name]) => name === process.argv[4]);
-const stories = named.length ? named : Object.entries({ ...cases, ...devices, ...converting, ...retired, ...spelling });
+const stories = Object.entries({ ...cases, ...devices, ...former, ...names, ...payrolls, ...retired });
 for (const [name, story] of stories) await play(name, 0, (time) => story(new Scene(time)));
 for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

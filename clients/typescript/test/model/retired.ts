@@ -5,7 +5,11 @@ import { sign } from "./ledger.js";
 import { briefly, fails, minute, order, type Scene, type Stories } from "./scene.js";
 
 async function rested(s: Scene): Promise<() => Promise<void>> {
-  const [{ id }, client, { chainID, anchor }] = [await s.wallet.pay(order(1), "final"), s.client(), s.cluster.ledger.genesis];
+  const [{ id = "" }, client, { chainID, anchor }] = [
+    await s.wallet.pay(order(1), "final"),
+    s.client(),
+    s.cluster.ledger.genesis,
+  ];
   await client.receipt(id);
   const key = digest("the new key");
   const hash = digest("kestrel/handover/v1", [chainID, key]);

@@ -2,10 +2,9 @@
 
 import { digest } from "../../src/digest.js";
 import { zero } from "../../src/hashes.js";
-import { keyOf, kindOf, sinceOf } from "../../src/kinds.js";
-import type { Hex, Payment } from "../../src/shapes.js";
+import type { Hex } from "../../src/shapes.js";
 
-interface Held {
+export interface Held {
   account: bigint;
   key: bigint;
   since: bigint;
@@ -30,7 +29,7 @@ const noTrail = { hash: zero, records: 0n, last: 0n };
 
 export class Table {
   readonly floor: bigint;
-  readonly annex: Hex | undefined;
+  readonly root: Hex;
 
   constructor(
     private readonly spans: Span[] = [],
@@ -39,9 +38,8 @@ export class Table {
   ) {
     this.floor = spans[gone - 1]?.second ?? 0n;
     const trail = spans.at(-1)?.trail;
-    const root =
-      trail && digest("kestrel/orders/v1", [trail.hash], [trail.records, trail.last, this.floor, BigInt(spans.length - gone)]);
-    this.annex = root && digest("kestrel/annex/v1", [root, zero, zero]);
+    const figures = trail && [trail.records, trail.last, this.floor, BigInt(spans.length - gone)];
+    this.root = trail ? digest("kestrel/orders/v1", [trail.hash], figures) : zero;
   }
 
   /** Reports whether a record that the table still has keeps an order's payment out. */
@@ -51,11 +49,13 @@ export class Table {
     return this.spans.slice(this.gone).some(({ held, second }) => held.some((one) => bars(one, second)));
   }
 
-  with(second: bigint, orders: { payment: Payment; paid: boolean }[], strangers: number, size: number): Table {
-    const own = orders.map(({ payment, paid }) => {
-      const outcome = { order: paid ? 0n : 1n, void: 2n }[kindOf(payment) as string] ?? 3n;
-      return { account: 0n, key: keyOf(payment), since: sinceOf(payment), outcome };
-    });
+  /** Returns the second of a record that takes an ID from a transaction with that since. */
+  stamp(key: bigint, since: bigint): bigint | undefined {
+    const recent = this.spans.filter(({ second }) => second > this.floor && second + 86_400n > since);
+    return recent.find(({ held }) => held.some((one) => !one.account && one.key === key))?.second;
+  }
+
+  with(second: bigint, own: Held[], strangers: number, size: number): Table {
     const all = [
       ...own,
       ...Array.from({ length: strangers }, (_, i) => ({ account: 1n, key: BigInt(i), since: second, outcome: 0n })),
@@ -79,10 +79,10 @@ export class Table {
     return new Table(spans, gone);
   }
 
-  /** Returns nothing if the table has let go of records from that second on. */
-  prove(since: bigint): { table?: object } | undefined {
-    if (!this.spans.length) return {};
-    if (this.gone && this.floor >= since) return undefined;
+  /** Returns nothing if records from that second on are neither in the table nor among the old spans, which are from after a second. */
+  prove(since: bigint, oldAfter: bigint, deposits: Hex): { table?: object } | undefined {
+    if (this.spans.slice(0, this.gone).some(({ second }) => since <= second && second <= oldAfter)) return undefined;
+    if (!this.spans.length && deposits === zero) return {};
     const first = this.spans.filter(({ second }) => second < since).length;
     const spans = this.spans.slice(first).map(({ second, records }) => ({
       count: records.length,
@@ -95,6 +95,7 @@ export class Table {
         before: this.spans[first - 1]?.trail ?? noTrail,
         spans,
         floor: this.floor,
+        deposits,
         kept_spans: this.spans.length - this.gone,
       },
     };

@@ -27,6 +27,12 @@ export class Time {
       this.after(ms, () => controller.abort(new Error("timed out")));
       return controller.signal;
     };
+    // WebCrypto answers from other threads, in no fixed order.
+    const getRandomValues = (bytes: Uint8Array) => {
+      bytes.set(bytes.map(() => this.upTo(256)));
+      return bytes;
+    };
+    Object.defineProperty(globalThis, "crypto", { value: { getRandomValues }, configurable: true });
     Object.assign(globalThis, {
       setTimeout: (wake: () => void, ms: number) => this.after(ms, wake),
       clearTimeout: (timer?: Timer) => {

@@ -148,6 +148,14 @@ func (n *Net) Client(urls ...string) *client.Client {
 	return c
 }
 
+// Plain signs a new order as a plain payment, as an earlier release would.
+func (n *Net) Plain(payer chain.Signer, order client.Order) *chain.Payment {
+	now := uint64(time.Now().Unix())
+	p := chain.Order{Payer: payer.Public(), ID: client.NewID(), Placed: now}.Pay(order.To, order.Amount, order.Reference, now)
+	p.Sign(n.Genesis.ChainID(), payer)
+	return &p
+}
+
 // Hold makes the anchor lose all proofs, so that nothing more becomes final. The given nodes see nothing
 // new at the anchor until the next Hold or Release, or for as long as it can lag.
 func (n *Net) Hold(lagging ...int) {

@@ -31,6 +31,7 @@ func main() {
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
+	outages := flag.Bool("outages", false, "take nodes away for so long that the anchor suspends them (implies -group)")
 	signers := flag.Bool("signers", false, "keep the keys in signers, with faults of their own")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	planFile := flag.String("plan", "", "replay the saved plan in this `file`; -count is then the number of its variations")
@@ -52,7 +53,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Outages: *outages, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

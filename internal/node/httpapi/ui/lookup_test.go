@@ -63,7 +63,7 @@ func TestLookingThingsUp(t *testing.T) {
 	page.holds("Tab pass the row of blocks", `() => document.activeElement.id === "query"`)
 
 	payer, payee := devnettest.Wallet(0), devnettest.Wallet(1).Public()
-	overdraft, err := net.Client().Wallet(payer).Pay(net.Context, client.Order{To: payee, Amount: 1 << 60, Reference: 42}, client.Final)
+	overdraft, err := net.Client().Settle(net.Context, net.Plain(payer, client.Order{To: payee, Amount: 1 << 60, Reference: 42}), client.Final)
 	must.Pass(t, err)
 	id := overdraft.Receipt.ID.String()
 	page.lookUp("“" + id[:30] + "\n " + id[30:] + "\u200b”.")
@@ -144,7 +144,7 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 	})
 	page := openTab(t, chromium, net.URLs[0])
 	c := net.Client(net.URLs[0])
-	old := must.Get(c.Wallet(devnettest.Wallet(0)).Sign(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}))
+	old := net.Plain(devnettest.Wallet(0), client.Order{To: devnettest.Wallet(1).Public(), Amount: 5})
 	must.Pass(t, c.Send(net.Context, old)) // not waited for, since it may be pruned before its proof is read
 	page.see("#voting", fmt.Sprintf(`^%d of 150 validators voting.* more can fail`, up))
 	page.holds("150 rows", `() => document.querySelectorAll("#validators td:first-child").length === 150`)

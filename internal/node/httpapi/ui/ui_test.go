@@ -212,14 +212,11 @@ func drawsADeepReset(page tab) {
 // keepBusy sends payments until the test ends, so that blocks are not empty.
 func keepBusy(t *testing.T, net *devnettest.Net) {
 	c := net.Client()
-	wallet := c.Wallet(devnettest.Wallet(2))
 	var sender sync.WaitGroup
 	t.Cleanup(sender.Wait)
 	sender.Go(func() {
 		for ; net.Context.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			if p, err := wallet.Sign(net.Context, client.Order{To: devnettest.Wallet(3).Public(), Amount: 1}); err == nil {
-				_ = c.Send(net.Context, p) // only the picture depends on it
-			}
+			_ = c.Send(net.Context, net.Plain(devnettest.Wallet(2), client.Order{To: devnettest.Wallet(3).Public(), Amount: 1})) // only the picture depends on it
 		}
 	})
 }

@@ -36,6 +36,8 @@ type Chain struct {
 	Anchor    *authority.Authority
 	// Now dates the next batch.
 	Now chain.Time
+	// Clock, if set, takes its place for History after a Restart, so that calls can run while the test moves Now.
+	Clock func() chain.Time
 	// Blocks are the present chain's, by height. Final is anchored, and history starts after Base.
 	Blocks      []chain.Certificate
 	Final, Base chain.Height
@@ -52,8 +54,11 @@ type Chain struct {
 	Silent bool
 
 	anchorNow chain.Time
-	starts    uint64
-	enacted   []chain.LedgerChange
+	// Waits are all that the history has told of.
+	Waits []time.Duration
+
+	starts  uint64
+	enacted []chain.LedgerChange
 }
 
 // New starts a chain with some wallets, and a node that is ready.
@@ -248,9 +253,14 @@ func (c *Chain) repeat(after, through chain.Height) {
 // Restart replaces History as a crash would, unless it was closed first.
 func (c *Chain) Restart() {
 	c.starts++
+	clock := c.Clock
+	if clock == nil {
+		clock = func() chain.Time { return c.Now }
+	}
 	c.History = must.Get(history.Open(history.Config{
 		Genesis: c.Genesis, Store: cmp.Or[history.Store](c.WrappedStore, c.Store), IndexDir: c.IndexDir, Dir: c.Dir, Session: c.starts,
-		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
+		Now: clock, Layout: history.TinyLayout,
+		Waited: func(_ chain.Status, took time.Duration) { c.Waits = append(c.Waits, took) },
 	}))
 	for _, height := range c.Earlier {
 		c.History.Kept(c.Blocks[height].Header, c.Batches(c.Blocks[height-1].Header.Tip, c.Blocks[height].Header.Tip))

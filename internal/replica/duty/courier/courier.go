@@ -74,21 +74,24 @@ func (c *Courier) Step() {
 		if !held || !s.Owner.AwaitsOwners() { // or each idle block's proposer would check the backlog for nothing
 			c.RunAndSend(s.Offerer.Next(round))
 		}
-		c.RunAndSend(s.Owner.NextBeat(c.Planner))
+		c.RunAndSend(s.Owner.NextBeat(round, c.Planner))
 	}
 }
 
 // worksOnLateBlock reports that the cores have work which a block is waiting for, past its time.
 // Checks of later payments would slow that, and the votes will leave them time.
 func (c *Courier) worksOnLateBlock() bool {
-	return c.Now() >= c.Height.Due && c.Progress.Level() && (c.Ledger.Moving() || c.Spread.Streamer.Busy() || c.Spread.Receiver.Drafting())
+	return c.Now() >= c.Height.Opens && c.Progress.Level() && (c.Ledger.Moving() || c.Spread.Streamer.Busy() || c.Spread.Receiver.Drafting())
 }
 
 func (c *Courier) offeringRound() spread.Round {
 	h := c.Height.State
-	round := spread.Round{Due: h.Due, NextDue: h.Due.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil}
+	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil, Voted: len(h.Mine) > 0}
 	if c.PaymentsOverdue() {
 		round.Due = c.Now()
+	}
+	if c.Orphans.Replay.MayOwe() {
+		round.NextDue = h.Opens // this block may be an instalment, which a fresh batch follows at once
 	}
 	if c.Carrying() || h.Rounds == nil {
 		round.NextDue = c.Now() // this block may take only orphans

@@ -70,7 +70,7 @@ func (s *Switch) keepPublishedOrphan() {
 func (s *Switch) announceReset() {
 	news, report := wire.News{}, s.Orphans.Own.Report(s.Start.LostData(), false)
 	// In a large set only the first to switch send the entries, since each copy reaches everyone.
-	told := s.Net.InLargeSet() && slices.ContainsFunc(s.Net.Connected(), func(p *network.Peer) bool { return p.Status.Fork == s.Fork() })
+	told := s.Net.Gatherer.InUse() && slices.ContainsFunc(s.Net.Connected(), func(p *network.Peer) bool { return p.Status.Fork == s.Fork() })
 	if s.Relays && !told {
 		news.Entries = s.Anchor.Entries(max(s.Anchor.Len(), relayedTail)-relayedTail, relayedTail)
 	}

@@ -3,6 +3,7 @@
 package heartbeat
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -31,7 +32,6 @@ type Config struct {
 	Sources *anchorcopy.Sources
 	Peers   *peers.Table
 	Net     *network.Network
-	Sockets network.Links
 	Tree    *follow.Tree
 	Spread  spread.Machines
 	Lender  *catchup.Lender
@@ -51,8 +51,7 @@ type Heart struct {
 	told   wire.Status
 	toldAt chain.Time
 	pings  pings
-	// proposes is the last height at which it has shown itself as a coming proposer.
-	proposes chain.Height
+	call   call
 }
 
 const (
@@ -70,9 +69,21 @@ func (b *Heart) Stalled() bool { return b.Clock.Reached(b.Height.Due.Add(stalled
 // Step sends what is due.
 func (b *Heart) Step(stalled bool) {
 	b.ping()
-	b.showProposer()
-	if b.Clock.Every(&b.toldAt, min(b.period(stalled), quietHeartbeat)) {
+	b.keepPulse()
+	if b.Clock.Every(&b.toldAt, min(b.period(stalled), b.longestPeriod())) {
 		b.Beat()
+	}
+}
+
+// longestPeriod is shorter by way of collectors, which take time and may fail, and where a heartbeat costs little.
+func (b *Heart) longestPeriod() time.Duration {
+	switch g := b.Net.Gatherer; {
+	case !g.InUse():
+		return quietHeartbeat
+	case len(b.Height.Mine) > 0:
+		return g.RepeatAfter()
+	default:
+		return g.Heartbeat()
 	}
 }
 
@@ -93,27 +104,15 @@ func (b *Heart) period(stalled bool) time.Duration {
 // hasNews reports a change that peers would act on.
 func (b *Heart) hasNews() bool {
 	told := &b.told
-	return told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
+	return (b.calls() && !told.Calls) || told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
 		told.Custody != b.Prove.Custody() && b.Prove.Custody() != nil || told.InTree == b.Tree.InMesh() || told.Slow != b.Peers.SaysSlow(b.Self) || !told.Cancelling && b.Spread.Owner.Cancelling() ||
-		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self)
+		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self) || told.Spared&^b.Net.Gatherer.Spared() != 0
 }
 
 // draftsBacklog reports that the block is late only because it is large. No vote of this node's can have been lost yet.
 func (b *Heart) draftsBacklog() bool {
 	h := b.Height.State
 	return b.Spread.Runs.Lagging() && len(h.Mine) == 0 && b.Spread.Receiver.Streaming(b.Height.ProposerOf(h.Round()))
-}
-
-// showProposer goes round a large set's collectors. If hostile ones have lost its last few votes, voters would take it for gone.
-// It does so a height ahead too, since a voter that enters an overdue height first would not wait for the word.
-func (b *Heart) showProposer() {
-	if b.proposes == b.Height.Number || !b.Net.InLargeSet() {
-		return
-	}
-	if b.Height.ProposerOf(0) == b.Self || b.Height.RotaAt(b.Height.Number+1).Proposer(0) == b.Self {
-		b.proposes = b.Height.Number
-		b.Sockets.Broadcast(b.News().Alone())
-	}
 }
 
 // News repeats this height's latest votes, since a link may have lost them.
@@ -125,6 +124,17 @@ func (b *Heart) Beat() { b.Broadcast(wire.News{Votes: b.Height.Mine}, nil) }
 // Broadcast adds the status to a message for all, which then stands in for a heartbeat. The subject may be nil.
 func (b *Heart) Broadcast(news wire.News, subject wire.Subject) {
 	news.Status = b.Status()
+	hasty := b.Net.Gatherer.InUse() && b.isAwaited(news)
 	b.told, b.toldAt = *news.Status, b.Now()
-	b.Net.Broadcast(news.With(subject))
+	if subject == nil {
+		b.Net.Announce(news, hasty)
+	} else {
+		b.Net.Broadcast(news.With(subject))
+	}
+}
+
+// isAwaited reports that others may be waiting for some news, though it makes no quorum for a block.
+func (b *Heart) isAwaited(news wire.News) bool {
+	isNil := func(vote chain.Vote) bool { return vote.Value.IsZero() }
+	return b.hasNews() || b.Carrying() || b.Height.Rounds == nil || news.Status.Wish > 0 || slices.ContainsFunc(news.Votes, isNil)
 }

@@ -9,8 +9,8 @@ func (b *Heart) Status() *wire.Status {
 		oldest = loan
 	}
 	forkBlock := b.ForkBlock()
-	return &wire.Status{
-		Fork: b.Fork(), ForkBlock: forkBlock.Height, Height: b.Chain.Head().Height, Wish: b.Height.Wish(), Valid: b.Height.Evidence.ValidRank(),
+	s := &wire.Status{
+		Fork: b.Fork(), ForkBlock: forkBlock.Height, Height: b.Chain.Head().Height, Wish: b.Height.Wish(), Valid: b.Height.Evidence.ValidRank(), Calls: b.calls(),
 		Entries: b.Anchor.Len(), Registrations: b.Anchor.Registrations(), SavedReset: b.Permit.SavedReset(),
 		Sources: b.Sources.Tags(), Lag: b.Sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: b.Progress.Held(), Snapshots: b.Store.Snapshots(), Archived: b.Archive.Serves(),
@@ -18,6 +18,8 @@ func (b *Heart) Status() *wire.Status {
 		Spreads: b.Spread.Owner.Spreads(), Cancelling: b.Spread.Owner.Cancelling(), VoidsMayWait: b.voidsMayWait(), VoidsSum: b.Spread.Owner.VoidsSum(),
 		InTree: !b.Tree.InMesh(), Hidden: b.Hidden, Challenge: b.Tree.Challenge(),
 	}
+	b.Net.Gatherer.Mark(s)
+	return s
 }
 
 // voidsMayWait has a follower speak only for its own pool, since nobody briefs it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -16,8 +17,10 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/mandate"
 	"harbor.example/kestrel/internal/replica/duty/orphans"
 	"harbor.example/kestrel/internal/replica/duty/progress"
+	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/height"
 	"harbor.example/kestrel/internal/replica/pace"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
@@ -25,10 +28,12 @@ import (
 // Config is all that the package may touch.
 type Config struct {
 	*basis.Basis
+	Peers   *peers.Table
 	Spread  spread.Machines
 	CatchUp *catchup.Machine
 	Checker *checker.Checker
 	Upkeep  *upkeep.Machine
+	Ledger  *headstate.Machine
 
 	Height   *height.Current
 	Orphans  *orphans.Orphans
@@ -65,11 +70,24 @@ func (j *Judge) ProposerPresence(round chain.Round) consensus.Presence {
 	if presence == consensus.Up && j.Spread.Receiver.Streaming(proposer) {
 		return consensus.Streaming
 	}
+	if presence == consensus.Gone && j.Prompt() && !j.Carrying() && j.IsGone(proposer) {
+		return consensus.Silent
+	}
 	return presence
 }
 
 // IsGone reports that a validator has not been heard from for a while.
-func (j *Judge) IsGone(key chain.Key) bool { return j.Progress.Presence(key) == consensus.Gone }
+func (j *Judge) IsGone(key chain.Key) bool {
+	return j.Progress.Presence(key) == consensus.Gone || (j.Prompt() && j.Peers.Unheard(key))
+}
+
+// Prompt reports that all validators keep a pulse.
+func (j *Judge) Prompt() bool { return j.Anchor.Allows(release.Pulses) }
+
+// PassesOver reports that a proposer gets no time although it may be there, so that its turn shows nothing of the voters.
+func (j *Judge) PassesOver(proposer chain.Key) bool {
+	return j.Prompt() && j.Progress.ProposerPresence(proposer) == consensus.Gone && j.Progress.Presence(proposer) != consensus.Gone
+}
 
 // RoundTrip is what timeouts are stretched to fit.
 func (j *Judge) RoundTrip() time.Duration { return j.Heart.RoundTrip() }

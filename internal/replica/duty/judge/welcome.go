@@ -32,7 +32,7 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 	if !block.Carrying && j.Mandates.TooEarly(&b.Header) {
 		return consensus.Undecided
 	}
-	if verdict := j.Mandates.JudgeMovements(&b.Header); !block.Carrying && verdict != consensus.Accept {
+	if verdict := j.judgeMandates(&b.Header, prop.Signed.Instalment); !block.Carrying && verdict != consensus.Accept {
 		return verdict
 	}
 	ahead := b.Header.Time > j.Now().Add(carry.MaxClockLead)
@@ -47,6 +47,20 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 		return consensus.Accept
 	}
 	return j.Orphans.JudgeReplay(&b.Header, prop.Signed.Instalment)
+}
+
+// judgeMandates puts a census ahead of the batches that the anchor's log calls for.
+func (j *Judge) judgeMandates(batch *chain.BatchHeader, in *chain.Instalment) consensus.Verdict {
+	switch {
+	case in != nil && in.IsCensus():
+		return consensus.Accept // the ledger takes one for each fork
+	case !j.Orphans.WantsCensus() || !j.Mandates.MayCallFor(batch) || !j.Chain.Holds(batch.Ref()): // the question is put again once it is checked
+	case !j.Ledger.RestsAtHead():
+		return consensus.Arriving
+	case j.Orphans.LacksCensus() && j.Mandates.CallsFor(batch):
+		return consensus.Refuse
+	}
+	return j.Mandates.JudgeMovements(batch)
 }
 
 func verdictOf(v view.Verdict) consensus.Verdict {

@@ -87,7 +87,7 @@ func (k *Keeper) lookAtTree() {
 	member := k.Net.Member() || k.StillNeeded()
 	k.Tree.Look(follow.View{
 		Member: member, Guards: !member && k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: k.serving(),
-		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq,
+		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq, Tempo: k.Chain.Tempo(),
 		Supplies: k.Orphans.Replay.Offer.Serves().To > 0,
 		Set:      k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
 		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.WantsWords(),

@@ -81,6 +81,16 @@ func (m *Mandates) holdsMovements(batch *chain.BatchHeader, from uint64) bool {
 	return len(body) > 0 && sha256.Sum256(body) == batch.BodyHash
 }
 
+// MayCallFor reports that only CallsFor can tell.
+func (m *Mandates) MayCallFor(batch *chain.BatchHeader) bool {
+	return m.mayLackMovements(m.escrow.confirmed) || m.makesChange(batch)
+}
+
+// CallsFor reports that a batch makes the next movements or a change. The ledger must be at its parent.
+func (m *Mandates) CallsFor(batch *chain.BatchHeader) bool {
+	return m.holdsMovements(batch, m.Store.HeadBook().Supply.Movements) || m.makesChange(batch)
+}
+
 // JudgeMovements refuses a fresh batch of payments that passes a due movement. So no proposer can leave a deposit
 // out for long, or after a reset fail the payments that had spent one.
 func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
@@ -88,7 +98,7 @@ func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
 	case !m.mayLackMovements(due) || !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
 	case !m.Ledger.RestsAtHead():
 		return consensus.Arriving
-	case m.lacksMovements(due) && !m.holdsMovements(batch, m.Store.HeadBook().Supply.Movements) && !m.makesChange(batch):
+	case m.lacksMovements(due) && !m.CallsFor(batch):
 		return consensus.Refuse
 	}
 	return consensus.Accept

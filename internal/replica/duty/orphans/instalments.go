@@ -28,7 +28,7 @@ type instalment struct {
 // Interval is the block interval, unless payments are held back after the head.
 func (o *Orphans) Interval() time.Duration {
 	pauses := o.Replay.Pauses()
-	if last := o.Store.Replayed(o.Chain.Head().Tip); last != nil {
+	if last := o.Store.Replayed(o.Chain.Head().Tip); last != nil && !last.Arrears.IsCensus() {
 		pauses = last.Arrears.Pauses
 	}
 	if pauses {

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // KeysAfter returns the anchor's keys as they would be once a page is taken. Nothing in the page has been verified.
@@ -46,4 +47,17 @@ func (p *Poller) TakeEntries(page *remote.Page) error {
 		err = errors.Join(err, p.Feed.Notice(page.Notice))
 	}
 	return err
+}
+
+// WantsLines reports that the node should keep one to each member of the anchor.
+func (p *Poller) WantsLines() bool {
+	return p.Anchor.Allows(release.Lines) && p.Anchor.HasStake(p.Self)
+}
+
+// TakeNews takes the entries that a line has brought, by the rules for a peer's. Any fault in them is for a poll to find.
+func (p *Poller) TakeNews(entries []anchor.Entry) {
+	held := p.Anchor.Len()
+	if !p.Freshness.AwaitsHandover() && p.Feed.Hear(nil, entries) == nil && p.Anchor.Len() > held {
+		p.Sources.LineBrought()
+	}
 }

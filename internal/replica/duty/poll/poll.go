@@ -28,10 +28,17 @@ type Config struct {
 
 	// Relays says that the anchor's log passes between peers.
 	Relays bool
+	// Acknowledge sends the anchor the node's Holding.
+	Acknowledge func()
 }
 
 // A Poller leaves the calls themselves to the node, or to the simulator.
-type Poller struct{ Config }
+type Poller struct {
+	Config
+	// kept is the highest saved commit that has stood in for a notice.
+	kept         chain.Header
+	acknowledged acknowledged
+}
 
 // Needed reports that the node must call the anchor itself. A follower need not while all is well,
 // unless it has stake: the anchor lets the set grow only by keys that it knows to be ready.
@@ -41,12 +48,15 @@ func (p *Poller) Needed() bool {
 
 // Holding returns what the node can tell the anchor that it holds.
 func (p *Poller) Holding() remote.Holding {
-	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Kept: p.Kept(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	if n := p.Feed.SavedNotice(); n != nil {
+		h.Noted = n.Block.Height
+	}
 	if p.Ready.Start.Inherits() {
 		h.Roll = chain.Hash{} // a restored anchor would take its answer for all that the key has acknowledged
 	}
-	if n := p.Feed.SavedNotice(); n != nil {
-		h.Noted = n.Block.Height
+	if roll := p.Ready.Start.InheritedRoll(); !roll.IsZero() && !p.Feed.HasOutcome(roll) { // with no roll call named, an earlier group would count it
+		h.Saved, h.Noted, h.Kept = 0, 0, 0
 	}
 	return h
 }

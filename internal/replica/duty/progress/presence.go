@@ -1,13 +1,15 @@
 package progress
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// liveWithin is how many batches a validator may trail by, as it may and still answer clients.
-const liveWithin = 8
+// liveWithin is how far a validator may trail, as it may and still answer clients.
+const liveWithin = 8 * time.Second
 
 // QuorumHeld returns the highest batch that a quorum could vote on at once.
 func (m *Meter) QuorumHeld() uint64 { return m.Peers.QuorumHeld(m.Own()) }
@@ -26,8 +28,7 @@ func (m *Meter) Presence(key chain.Key) consensus.Presence {
 // ProposerPresence also asks whether a validator could build a fresh batch, if one comes next. A voter whose own
 // ledger is replaying waits as usual, or rounds would be used up before any proposer could use them.
 func (m *Meter) ProposerPresence(key chain.Key) consensus.Presence {
-	// In a large set, one height's collectors could make a validator seem silent.
-	if set := m.Height.Set; m.Peers.Excused(set, key) || (!m.Net.InLargeSet() && m.Peers.Silent(set, key)) {
+	if set := m.Height.Set; m.Peers.Excused(set, key) || m.Peers.Silent(set, key) {
 		return consensus.Gone
 	}
 	presence, p := m.Presence(key), m.Net.Find(key)
@@ -51,5 +52,5 @@ func (m *Meter) Live(key chain.Key) bool {
 		return true
 	}
 	status := &m.Net.Find(key).Status
-	return m.Height.Set.Has(key) && status.Voting && status.Fork == m.Fork() && status.Held+liveWithin >= m.QuorumHeld()
+	return m.Height.Set.Has(key) && status.Voting && status.Fork == m.Fork() && status.Held+m.Chain.Tempo().In(liveWithin) >= m.QuorumHeld()
 }

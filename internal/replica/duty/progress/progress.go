@@ -83,13 +83,16 @@ func (m *Meter) Lendable() chain.BatchRef {
 	return m.Orphans.CarryEnd()
 }
 
+// BringsOrphans reports a carry, or a replay that is at work.
+func (m *Meter) BringsOrphans() bool { return m.Carrying() || m.Orphans.Replay.Busy() }
+
 // NoteOwnPace gives up no turn in a carry or the replay, since this node may be the only one with the orphans.
 func (m *Meter) NoteOwnPace() {
 	m.Peers.SetSwamped(m.Cores.Swamped())
-	holdsOrphans, slowDisk := m.Carrying() || m.Orphans.Replay.Busy(), m.Disk.Slow() || m.Signing.Slow()
-	if holdsOrphans || slowDisk || !m.Height.Set.Has(m.Self) {
+	holdsOrphans, unfit := m.BringsOrphans(), m.Disk.Slow() || m.Signing.Slow() || m.Peers.OnProbation(m.Own)
+	if holdsOrphans || unfit || !m.Height.Set.Has(m.Self) {
 		m.trail = jobs.Trail{} // it would say nothing of a validator's cores
-		m.Peers.SetSlow(slowDisk && !holdsOrphans)
+		m.Peers.SetSlow(unfit && !holdsOrphans)
 		return
 	}
 	m.Peers.SetSlow(m.trail.Slow(m.Clock, m.Chain.Head().Tip.Seq, m.Held(), m.nextWaitsForCores()))

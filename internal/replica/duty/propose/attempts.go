@@ -11,6 +11,8 @@ type attempts struct {
 	proposed uint64
 	// tipRefused means that a proposal to move the tip has failed at this height.
 	tipRefused bool
+	// wokeAt is when payments ended the chain's rest, or zero.
+	wokeAt chain.Time
 	setbacks
 }
 

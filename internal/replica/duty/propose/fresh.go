@@ -1,17 +1,27 @@
 package propose
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
 // proposeFresh is told whether it is too early for a batch of payments.
 func (p *Proposer) proposeFresh(early bool) {
-	h, streams := p.Height.State, p.streams()
+	streams := p.streams()
 	if (streams || p.Mandates.MayBeDue() || p.Orphans.Replay.MayOwe()) && !p.Ledger.RestsAtHead() {
 		return
 	}
-	if change, due := p.Mandates.DueChange(); due && !p.Spread.Streamer.Busy() {
+	change, due := p.Mandates.DueChange()
+	if p.Orphans.LacksCensus() && (due || p.Mandates.MovesNext()) {
+		if !p.Spread.Streamer.Busy() {
+			p.proposeInstalment(p.Orphans.Census())
+		}
+		return
+	}
+	if due && !p.Spread.Streamer.Busy() {
 		p.proposeChange(change)
 		return
 	}
@@ -32,7 +42,7 @@ func (p *Proposer) proposeFresh(early bool) {
 		return
 	}
 	p.takeTurn()
-	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(h.Due), "streamed", streams)
+	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(p.due()), "streamed", streams)
 	if streams {
 		batch := p.comingBatch(p.Now())
 		batch.ReadyBy = p.turnBegan().Add(proposeBy + mostOverrun)
@@ -54,7 +64,7 @@ func (p *Proposer) comingBatch(at chain.Time) spread.Batch {
 }
 
 func (p *Proposer) streamAhead() {
-	if p.Ledger.RestsAtHead() && p.streams() {
+	if p.Ledger.RestsAtHead() && !p.awaitsPayments() && p.streams() {
 		p.Courier.RunAndSend(p.Spread.Streamer.NextPart(p.comingBatch(max(p.freshDue(), p.Now())), p.Courier.Planner))
 	}
 }
@@ -62,7 +72,9 @@ func (p *Proposer) streamAhead() {
 // gathered reports whether to stop waiting for payments.
 func (p *Proposer) gathered() bool {
 	h := p.Height.State
-	if h.Round() > 0 && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
+	// A turn that is passed over sends its payments on with the votes against it.
+	offersTrail := p.slowRounds > 0 || !p.Anchor.Allows(release.Pulses)
+	if h.Round() > 0 && offersTrail && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
 		return false
 	}
 	began := p.freshDue()
@@ -75,7 +87,15 @@ func (p *Proposer) gathered() bool {
 		return p.Clock.Reached(p.turnBegan().Add(min(streamPatience, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
 	}
 	unready := p.Spread.Offerer.Owes() || (!p.Carrying() && p.Spread.Streamer.Unready(began))
-	return !unready || p.Clock.Reached(began.Add(checkPatience))
+	return !unready || p.Clock.Reached(began.Add(p.checkPatience()))
+}
+
+// checkPatience is how long to wait for payments to be checked. Those that are left out lose only the time to the next batch.
+func (p *Proposer) checkPatience() time.Duration {
+	if p.Spread.Runs.Lagging() {
+		return longestCheckWait
+	}
+	return min(max(p.BlockInterval(), chain.DefaultBlockInterval)/4, longestCheckWait)
 }
 
 // freshDue is when the present round's fresh batch is due. The one that ends a carry is due at once.
@@ -83,7 +103,7 @@ func (p *Proposer) freshDue() chain.Time {
 	if p.Carrying() {
 		return p.Height.RoundBegan
 	}
-	return max(p.Height.Due, p.Height.RoundBegan)
+	return max(p.due(), p.Height.RoundBegan)
 }
 
 // turnBegan is the time from which voters count their wait for the present round's fresh batch.

@@ -60,8 +60,8 @@ type Proposer struct {
 const (
 	// tipPatience is how long a proposer waits for its own ledger before it leaves the tip alone.
 	tipPatience = 500 * time.Millisecond
-	// checkPatience is how long it waits for a backlog of payments to be checked.
-	checkPatience = 250 * time.Millisecond
+	// longestCheckWait is how long it waits for a backlog of payments to be checked.
+	longestCheckWait = 250 * time.Millisecond
 	// It streams a backlog for up to streamPatience, since votes and the ledger's move take about as long whatever
 	// the batch. But it aims to propose by proposeBy, which leaves slower voters half a second.
 	streamPatience = 700 * time.Millisecond
@@ -87,7 +87,8 @@ func (p *Proposer) Step() {
 	if p.tryingReplay {
 		return
 	}
-	due := p.Clock.Reached(h.Due)
+	p.wakeForPayments()
+	due := p.Clock.Reached(p.due())
 	early := !due && !p.PaymentsOverdue()
 	if early && !p.Mandates.MovesNext() && len(p.replayTries(false)) == 0 {
 		p.streamAhead()
@@ -98,7 +99,7 @@ func (p *Proposer) Step() {
 		p.proposeFresh(early)
 		return
 	}
-	if tip == p.Chain.Head().Tip && !p.holdsOthersUp() && !p.opensIdle() && (!due || (!p.Carrying() && p.nearlyHolds(tip) && !p.Clock.Reached(h.Due.Add(tipPatience)))) {
+	if tip == p.Chain.Head().Tip && !p.holdsOthersUp() && !p.opensIdle() && (!due || (!p.Carrying() && p.nearlyHolds(tip) && !p.Clock.Reached(p.due().Add(tipPatience)))) {
 		return
 	}
 	proposal := &wire.Proposal{Header: p.Admit.Child(p.Carrying()), Round: round}
@@ -116,9 +117,7 @@ func (p *Proposer) sign(proposal *wire.Proposal, plan spread.Plan) {
 		if p.Height.State == h {
 			proposal.Signature = vote.Signature
 			p.Proposals.Keep(proposal, p.Self)
-			toRelays, toAll := plan.Messages(proposal)
-			p.Courier.SendEach(toRelays)
-			p.Heart.Broadcast(wire.News{}, toAll)
+			p.Heart.Broadcast(wire.News{}, p.Courier.Deal(plan, proposal))
 		}
 	})
 }

@@ -1,15 +1,12 @@
 package propose
 
-import (
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/replica/peers"
-)
+import "harbor.example/kestrel/chain"
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
 func (p *Proposer) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, fresh bool) {
 	tip = p.Chain.Head().Tip
 	quorumHeld := p.Progress.QuorumHeld()
-	if quorumHeld+peers.Slack < tip.Seq || p.idleAfterFailure() {
+	if quorumHeld+p.Peers.Slack() < tip.Seq || p.idleAfterFailure() {
 		return tip, nil, false
 	}
 	if demanded, cert := p.Orphans.Carry.Demanded(); cert != nil {
@@ -22,7 +19,7 @@ func (p *Proposer) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, f
 	// A carry is only a header, so a proposer need not hold what a quorum does.
 	reach := p.Orphans.CarryHeld()
 	// Whoever proposed a fresh batch is fetching nothing, and may learn of these orphans only from a proposal.
-	if quorumHeld > reach || (quorumHeld+peers.Slack < reach && !p.Orphans.Disputed()) {
+	if quorumHeld > reach || (quorumHeld+p.Peers.Slack() < reach && !p.Orphans.Disputed()) {
 		reach = quorumHeld
 	}
 	reach = min(reach, tip.Seq+uint64(carry.Open))

@@ -14,6 +14,8 @@ type Observer interface {
 	// Stored announces a batch that was checked and saved, and may never commit.
 	// It is not repeated after a restart.
 	Stored(batch *chain.Batch)
+	// Decided names the round that has committed a block, and its proposer. It comes before Committed, and only for a block that the node awaited.
+	Decided(block chain.Header, round chain.Round, proposer chain.Key)
 	// Committed announces each block in order, once the batches that it adds are
 	// stored. After a restart it is repeated for every block still kept.
 	Committed(block chain.Header, added []chain.BatchHeader)

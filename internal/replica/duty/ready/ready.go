@@ -44,6 +44,8 @@ type Config struct {
 	Progress *progress.Meter
 	Publish  *publish.Publisher
 
+	// Kept is as in remote.Holding.
+	Kept func() chain.Height
 	// Challenge is as in replica.Config.
 	Challenge chain.Hash
 	// Request signs a request and sends it to the anchor, and may lose it.

@@ -17,7 +17,7 @@ func (w *Watch) View() *startup.View {
 	v := &startup.View{
 		Now: w.Now(), Fork: w.Fork(), ForkBlock: forkBlock.Height, Fresh: w.Freshness.Fresh(), NewFork: w.Freshness.NewFork(),
 		Head: w.Chain.Head(), HeadCert: w.Chain.HeadCert(), Valid: w.Height.Evidence.Valid(), Set: w.Height.Set, Registrations: w.Anchor.Registrations(),
-		Published: w.Chain.Published().Height, Final: w.Chain.Final().Height, Checkpoint: w.Anchor.Checkpoint().Height,
+		Published: w.Chain.Published().Height, Final: w.Chain.Final().Height, Checkpoint: w.Anchor.Checkpoint().Height, Tempo: w.Chain.Tempo(),
 		LedgerLevel: !w.Ledger.Moving() && (w.Carrying() || w.Ledger.At().Seq >= w.Chain.Published().Tip.Seq), Carrying: w.Carrying(),
 		Last: w.Signing.Record().Last, Lock: w.Signing.Record().Lock, Marks: w.Signing.Record().Marks,
 	}
@@ -29,6 +29,7 @@ func (w *Watch) View() *startup.View {
 	if w.Start.Inherits() {
 		v.Saved = w.saved()
 	}
+	v.Alone, v.MissedPulse = w.Peers.Alone(), w.Peers.MissedPulse
 	keys, _ := w.Freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), w.Anchor.Allows(release.Echoes)
 	v.NoVoids = !w.Spread.Owner.VoidsMayWait() && w.Anchor.Allows(release.NoVoidsMark)
@@ -42,13 +43,14 @@ func (w *Watch) View() *startup.View {
 }
 
 func (w *Watch) saved() signer.Holdings {
-	held := signer.Holdings{Entries: w.Copy.Saved()}
+	held := signer.Holdings{Entries: w.Copy.Saved(), Fork: w.Anchor.Fork(), Roll: w.Feed.SavedRoll()}
 	if held.Entries == w.Anchor.Len() {
-		held.Noted = w.Anchor.Checkpoint().Height
+		held.Noted, held.Kept = w.Anchor.Checkpoint().Height, w.Kept()
 	}
 	if n := w.Feed.SavedNotice(); n != nil {
 		held.Noted = max(held.Noted, n.Block.Height)
 	}
+	held.Kept = max(held.Kept, held.Noted)
 	return held
 }
 
@@ -79,7 +81,7 @@ func (w *Watch) lackedBlock() (block chain.Header, lacked bool) {
 func (w *Watch) unclaimed(block chain.Header) bool {
 	claims := func(p *network.Peer) bool { return p.Status.Held > w.Chain.Published().Tip.Seq }
 	gone := func(v chain.Validator) bool { return w.Progress.Presence(v.Key) == consensus.Gone }
-	return !slices.ContainsFunc(w.Net.Connected(), claims) && !slices.ContainsFunc(w.Anchor.SetAt(block.SetCursor).Members(), gone)
+	return !slices.ContainsFunc(w.Net.Connected(), claims) && !slices.ContainsFunc(w.Anchor.SetAt(block.SetCursor).Voters(), gone)
 }
 
 func (w *Watch) someCustodianIsHonest(carry chain.Header) bool {

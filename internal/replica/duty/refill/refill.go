@@ -61,7 +61,7 @@ func (f *Filler) Survey() error {
 	_, hasBlocks := f.Chain.Block(start.Height - 1)
 	damaged := f.BlockLog.HasGaps() || len(f.Store.Repairs()) > 0
 	if damaged && len(stored) > 0 {
-		f.replaces = stored[len(stored)-1].Seq + f.SnapshotEvery
+		f.replaces = stored[len(stored)-1].Seq + chainstate.Quickest(f.BlockInterval()).In(time.Duration(f.SnapshotEvery)*time.Second)
 	}
 	saved, found := readFloor(f.Dir, f.ChainID)
 	oldest := slices.IndexFunc(stored, func(b chain.BatchHeader) bool { return f.Store.HasBody(b.ID()) })

@@ -67,8 +67,8 @@ func (r *Reporter) Status() Status {
 	s := Status{
 		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.Permit.SitsOut() && set.Has(r.Self), StillNeeded: r.Links.StillNeeded(),
 		Fork: r.Fork(), Height: r.Chain.Published().Height, HeadHeight: r.Chain.Head().Height, FinalHeight: r.Chain.Final().Height,
-		Round: r.Height.Round(), Checkpoint: checkpoint, Overdue: max(0, r.Now().Sub(r.Height.Due)),
-		Validators: set.Len(), TotalStake: set.Total(),
+		Round: r.Height.Round(), Checkpoint: checkpoint, Overdue: max(0, r.Now().Sub(r.Height.Due)), Tempo: r.Chain.Tempo(),
+		Validators: len(set.Voters()), TotalStake: set.Total(), KeylessStake: set.Total() - set.Voting(), SuspendedValidators: len(set.Seated()) - len(set.Voters()),
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,
 		Registrations: r.Anchor.Registrations(), Included: r.Chain.Head().Cursor, Anchored: checkpoint.Cursor,
@@ -76,7 +76,7 @@ func (r *Reporter) Status() Status {
 	}
 	s.Rejoining, s.Reincluding = !r.Start.Rejoined(), r.Orphans.Replay.Busy()
 	s.MayStop = r.BlockLog.IsOpen() && !set.Has(r.Self) && !s.StillNeeded && r.hasLeft()
-	s.LostSeat = r.lostSeat()
+	s.LostSeat, s.Listing = r.lostSeat(), r.Anchor.Suspended().Listing(r.Self)
 	r.describeStartUp(&s)
 	for _, p := range r.Net.Connected() {
 		if !p.Indirect {
@@ -93,7 +93,7 @@ func (r *Reporter) Status() Status {
 		}
 	}
 	if !r.Tree.InMesh() {
-		s.StakeByFork = map[chain.Fork]chain.Stake{r.Fork(): min(r.Tree.Vouching(), set.Total())}
+		s.StakeByFork = map[chain.Fork]chain.Stake{r.Fork(): min(r.Tree.Vouching(), set.Voting())}
 	}
 	s.UnanchoredPayments, s.Disk = r.Upkeep.UnanchoredPayments(), r.Upkeep.Disk()
 	fullness := float64(r.Chain.Batch(r.Chain.Head().Tip.ID).Header.Count) / float64(r.Pool.Rules().MaxBatch)
@@ -131,6 +131,7 @@ func (r *Reporter) counters() Counters {
 	return Counters{
 		Blocks: r.Publish.Blocks, Payments: r.Publish.Payments, Resets: r.Forks.Resets, CutOffs: r.Ready.CutOffs,
 		ExtraRounds: r.Vote.ExtraRounds, MissedBlocks: r.Vote.MissedBlocks, Equivocations: r.Vote.Equivocations,
+		Votes: r.Vote.Votes, NilVotes: r.Vote.NilVotes, Turns: r.Vote.Turns, LostTurns: r.Vote.LostTurns,
 		BatchesPulled: r.Fetch.Pulled, RunsPulled: r.RunsPulled(), Proofs: r.Prove.Accepted, ProofsFailed: r.Prove.Failed,
 	}
 }

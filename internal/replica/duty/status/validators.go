@@ -4,17 +4,20 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// A validator is stranded once it lacks this many batches, and as many as this time brings.
-const strandedBatches, strandedAfter = 8, 10 * time.Second
+// strandedAfter is how far a validator must trail to be stranded.
+const strandedAfter = 10 * time.Second
 
 // A Voter is a validator of the present set, as this node sees it.
 type Voter struct {
 	Key    chain.Key   `json:"key"`
 	Stake  chain.Stake `json:"stake"`
 	Linked bool        `json:"linked"`
+	// Keyless says that it stands for the suspended, and never votes. It is listed, since the set's hash covers it.
+	Keyless bool `json:"keyless,omitempty"`
 	// LostAt is when it was last heard, if it had a link and now has none.
 	LostAt chain.Time `json:"-"`
 	// OutOfSight says that it is hidden and this node is a guest of the validators, which hears its vote only if a certificate has it.
@@ -35,11 +38,11 @@ func (r *Reporter) Validators() []Voter {
 	voters := make([]Voter, set.Len())
 	for i, v := range set.Members() {
 		p := r.Net.Find(v.Key)
-		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.Self || (p != nil && p.Up)}
+		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.Self || (p != nil && p.Up), Keyless: v.Key == chain.Keyless}
 		if p != nil && !p.Up {
 			voters[i].LostAt = p.Heard
 		}
-		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.Net.Member() && r.Tree.InMesh()
+		voters[i].OutOfSight = v.Address == "" && !voters[i].Keyless && !voters[i].Linked && !r.Net.Member() && r.Tree.InMesh()
 		voters[i].FreeToSign = (v.Key == r.Self && r.Permit.Voting()) || (p != nil && p.Status.Voting)
 		voters[i].NewlyFree = p != nil && p.Status.Fork == r.Fork() && r.Start.NewlyFree(v.Key, r.Chain.Head().Height)
 		voters[i].Stranded = r.isStranded(v.Key)
@@ -74,8 +77,7 @@ func (r *Reporter) isStranded(key chain.Key) bool {
 		}
 		held = p.Status.Held
 	}
-	slack := max(strandedBatches, uint64(strandedAfter/max(r.BlockInterval(), time.Millisecond)))
-	return !r.Carrying() && held+slack < r.Chain.Head().Tip.Seq
+	return !r.Carrying() && held+r.Chain.Tempo().In(strandedAfter) < r.Chain.Head().Tip.Seq
 }
 
 // A Candidate has a seat once every posted registration is in a block, or else is next in line for one.
@@ -85,14 +87,15 @@ type Candidate struct {
 	Seated bool        `json:"seated"`
 	// Able says that it could vote, by the test that holds a registration back.
 	Able bool `json:"able"`
+	anchor.Listing
 }
 
 // Candidates returns the coming set, largest stake first, and the first key outside it.
 func (r *Reporter) Candidates() []Candidate {
 	all := make([]Candidate, len(r.Links.Candidates()))
-	seen := r.sightings()
+	seen, suspended := r.sightings(), r.Anchor.Suspended()
 	for i, v := range r.Links.Candidates() {
-		all[i] = Candidate{v.Key, v.Stake, i < r.Anchor.SeatsAt(r.Anchor.Registrations()), r.able(v.Key)}
+		all[i] = Candidate{v.Key, v.Stake, i < r.Anchor.SeatsAt(r.Anchor.Registrations()), r.able(v.Key), suspended.Listing(v.Key)}
 		if !r.Tree.InMesh() && v.Key != r.Self {
 			all[i].Able = seen[wire.TagOf(v.Key)].Able
 		}

@@ -15,6 +15,7 @@ type cast struct {
 
 func (v *Voter) castBallot(b chain.Ballot) {
 	v.cast.precommit = v.cast.precommit || b.Step == chain.Precommit
+	v.Log.Debug("voting", "at", b.Position)
 	v.Signing.Sign(b, v.casting(v.Height.State))
 }
 
@@ -22,6 +23,10 @@ func (v *Voter) castBallot(b chain.Ballot) {
 func (v *Voter) casting(h *height.State) func(chain.Vote) {
 	return func(vote chain.Vote) {
 		h.CountOwn(v.Self, vote)
+		v.Votes++
+		if vote.Value.IsZero() {
+			v.NilVotes++
+		}
 		v.Log.Debug("voted", "at", vote.Position, "nil", vote.Value.IsZero())
 		v.Heart.Broadcast(wire.News{Votes: []chain.Vote{vote}}, nil)
 	}

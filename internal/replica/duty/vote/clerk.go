@@ -3,7 +3,6 @@ package vote
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // A clerk acts on one height's evidence. It implements evidence.Node.
@@ -15,7 +14,11 @@ func (v clerk) Complain(peer chain.Key, err error) { v.Net.Complain(v.Net.Peer(p
 
 func (v clerk) Send(to chain.Key, m *wire.Message) { v.Net.Send(to, m) }
 
-func (v clerk) Gone(key chain.Key) bool { return v.Progress.Presence(key) == consensus.Gone }
+func (v clerk) Checked(voter chain.Key, vote chain.Vote) bool {
+	return v.Net.Gatherer.Checked(voter, vote)
+}
+
+func (v clerk) Gone(key chain.Key) bool { return v.Judge.IsGone(key) }
 
 func (v clerk) Newest(peer chain.Key) *chain.Vote { return v.Net.Find(peer).Newest }
 

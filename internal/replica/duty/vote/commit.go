@@ -14,6 +14,9 @@ func (v *Voter) Commit(certs ...chain.Certificate) {
 		}
 		v.Permit.NoteOwnSignature(&cert)
 		v.countCommit(&cert)
+		if len(certs) == 1 && v.Height.Rounds != nil {
+			v.Net.Gatherer.Committed(cert.Ballot())
+		}
 		if cert.Header.Height == v.Height.Number && cert.Header.Tip != v.Chain.Head().Tip {
 			v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
 		}
@@ -33,5 +36,22 @@ func (v *Voter) countCommit(cert *chain.Certificate) {
 	if v.Permit.Voting() && v.Signing.Record().Lock.Value != cert.Header.Hash() && !v.cast.precommit {
 		v.MissedBlocks++
 	}
+	if cert.Header.Height == v.Height.Number && v.Height.Rounds != nil {
+		v.countTurns(cert)
+	}
 	v.Log.Debug("committed", "fork", cert.Header.Fork, "height", cert.Header.Height, "round", cert.Round, "tip", cert.Header.Tip.Seq)
+}
+
+// countTurns looks no further than this node's own round, since a certificate can name any.
+func (v *Voter) countTurns(cert *chain.Certificate) {
+	for round := range min(cert.Round, v.Height.Round()+1) {
+		if v.Height.ProposerOf(round) == v.Self {
+			v.Turns, v.LostTurns = v.Turns+1, v.LostTurns+1
+		}
+	}
+	proposer := v.Height.ProposerOf(cert.Round)
+	if proposer == v.Self {
+		v.Turns++
+	}
+	v.Decided(cert.Header, cert.Round, proposer)
 }

@@ -1,6 +1,7 @@
 package vote
 
 import (
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
 	"harbor.example/kestrel/internal/replica/pace"
@@ -11,7 +12,8 @@ func (v *Voter) EnterHeight() {
 	v.Height.FollowSpan()
 	start := v.nextStart()
 	due, firstRound := start.Times()
-	h, forking := v.Height.Next(due), v.Chain.Head().Fork < v.Fork()
+	h, forking := v.Height.Next(start.Opens(), due), v.Chain.Head().Fork < v.Fork()
+	h.Pause = start.Pause()
 	book := evidence.Config{
 		ChainID: v.ChainID, Self: v.Self, Fork: v.Fork(), Height: h.Number, Set: h.Set, Verifier: v.Verifier, Tally: h.Tally,
 		Clock: v.Clock, Jobs: v.Jobs, Peers: v.Peers, Log: v.Log, Node: clerk{v},
@@ -47,7 +49,7 @@ func (v *Voter) EnterHeight() {
 
 // nextStart describes the height that is about to be entered.
 func (v *Voter) nextStart() pace.Start {
-	start := pace.Start{Head: pace.HeadOf(v.Chain, v.Fork()), Now: v.Now(), Interval: v.Orphans.Interval()}
+	start := pace.Start{Head: pace.HeadOf(v.Chain, v.Fork()), Now: v.Now(), Interval: v.Orphans.Interval(), MayRest: v.Anchor.Allows(release.Rests)}
 	last, head := v.Height.State, v.Chain.Head()
 	if last == nil {
 		return start

@@ -56,13 +56,14 @@ func (d Dates) hadHonestVoters(cursor uint64) bool {
 	return ShareTwoThirds(d.view.Anchor.SetAt(cursor), d.view.Anchor.SetAt(d.view.NewCursor()))
 }
 
-// ShareTwoThirds reports that so much of the stake is in the same hands in both sets.
+// ShareTwoThirds reports that so much of the old set's stake is in the same hands in the next. Shares are of the stake before
+// suspension, since a third of that may be faulty.
 func ShareTwoThirds(old, next *chain.Set) bool {
 	var shared float64
-	for _, v := range old.Members() {
+	for _, v := range old.Voters() {
 		if i, stays := next.Index(v.Key); stays {
-			shared += min(float64(v.Stake)/float64(old.Total()), float64(next.At(i).Stake)/float64(next.Total()))
+			shared += min(float64(v.Stake)/float64(old.Whole()), float64(next.At(i).Stake)/float64(next.Whole()))
 		}
 	}
-	return shared >= 2.0/3
+	return shared >= 2.0/3*(float64(old.Total())/float64(old.Whole()))
 }

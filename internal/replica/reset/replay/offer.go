@@ -95,10 +95,11 @@ func (o *Offer) Bytes(id chain.Hash) int {
 	return 0
 }
 
-// offerUnread is for a node that has no room to reach the head, and so can't tell which of its orphans were carried. Its peers can.
+// offerUnread is for a node that does not reach the head, for want of room or of a fast link, and so can't tell which of its
+// orphans were carried. Its peers can.
 func (o *Offer) offerUnread() {
-	if !o.in.Full || !o.replan {
-		o.unread = span{}
+	if !o.replan || o.unreadAt == 0 {
+		o.unread, o.unreadAt = span{}, o.view.Now // any node is behind for a moment
 		return
 	}
 	if o.view.Now < o.unreadAt.Add(reports.RepeatEvery) {

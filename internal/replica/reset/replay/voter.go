@@ -25,6 +25,9 @@ func (v *Voter) Orphans(parent chain.BatchRef, at chain.Time, in *chain.Instalme
 	if parent != v.ledger.Tip {
 		return nil, view.Wait
 	}
+	if in.IsCensus() && in.Fork+1 == v.view.Fork && !v.in.Plain {
+		return nil, view.Accept
+	}
 	a, err := v.ledger.Owed.Opened(in)
 	own := v.allowance(in.Fork)
 	if err != nil || v.in.Plain || in.Fork >= v.view.Fork || in.Allowance < min(a.Allowance, own-allowanceSlack) || in.Allowance > max(a.Allowance, own+allowanceSlack) {

@@ -74,13 +74,14 @@ function drawStake(o) {
   }
   const percent = (stake) => `${Math.round((100 * stake) / o.total_stake)}%`;
   const forks = Object.entries(o.stake_by_fork).map(([fork, stake]) => [Number(fork), stake]).sort(([a], [b]) => b - a);
-  const unseen = forks.reduce((rest, [, stake]) => rest - stake, o.total_stake);
+  const unseen = forks.reduce((rest, [, stake]) => rest - stake, o.total_stake - (o.keyless_stake ?? 0));
   const newest = forks[0]?.[0];
   fill("stake", forks.length ? `${percent(forks[0][1])} on fork ${newest}` : "None linked");
   drawBar("stake-bar", forks.map(([fork, stake]) => [fork === newest ? "" : "other", stake / o.total_stake]));
   fill("stake-facts", ...facts([
     ...forks.map(([fork, stake]) => [`Fork ${fork}`, `${number(stake)} (${percent(stake)})`]),
     ...(unseen > 0 ? [["Not linked", `${number(unseen)} (${percent(unseen)})`]] : []),
+    ...(o.keyless_stake ? [["For the suspended", `${number(o.keyless_stake)} (${percent(o.keyless_stake)})`]] : []),
     ["A quorum needs", number(Math.floor((2 * o.total_stake) / 3) + 1)],
   ]));
 }
@@ -129,7 +130,7 @@ async function refresh() {
   heard.overview = o;
   document.title = `Kestrel node ${o.node.slice(0, 12)} · ${o.name}`;
   fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)} · release ${o.release}`);
-  fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : o.signer?.standby ? "standing by" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
+  fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : o.suspended ? "suspended" : o.signer?.standby ? "standing by" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
   fill("fork", number(o.fork));
   fill("height", number(o.height));
   fill("final-height", number(o.final_height));

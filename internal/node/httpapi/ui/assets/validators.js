@@ -9,14 +9,19 @@ const row = (v) => [
   v.last_vote_height ? number(v.last_vote_height) : "none seen",
 ];
 
+const suspendedRow = (c) => [element("code", "", `${c.key.slice(0, 12)}…`), number(c.stake), element("span", "discarded-ink", `suspended: ${c.suspended}`), "", ""];
+
 export async function refreshValidators() {
   const set = await get("v1/validators").catch(() => null);
   if (!set) return; // the overview's poll says that the figures are old
-  const missing = set.validators.filter((v) => !v.voting);
+  const voters = set.validators.filter((v) => !v.keyless);
+  const suspended = (set.candidates ?? []).filter((c) => c.suspended && !voters.some((v) => v.key === c.key));
+  const missing = voters.filter((v) => !v.voting);
   const spare = set.voting_stake - set.quorum;
   const unseen = missing.filter((v) => v.out_of_sight).reduce((sum, v) => sum + v.stake, 0);
-  fill("voting", `${set.validators.length - missing.length} of ${count(set.validators.length, "validator")} voting, with a stake of ` +
+  fill("voting", `${voters.length - missing.length} of ${count(voters.length, "validator")} voting, with a stake of ` +
     `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`) +
+    (suspended.length ? ` Suspended: ${count(suspended.length, "validator")}. A quarter of their stake counts in that total.` : "") +
     (unseen ? ` That leaves out a hidden stake of ${number(unseen)}: ask a validator whether it votes too.` : ""));
-  fill("validators", table(["Key", "Stake", "State", "Link", "Last vote"], [...missing, ...set.validators.filter((v) => v.voting)].map(row)));
+  fill("validators", table(["Key", "Stake", "State", "Link", "Last vote"], [...missing.map(row), ...suspended.map(suspendedRow), ...voters.filter((v) => v.voting).map(row)]));
 }

@@ -16,7 +16,9 @@ repro(async () => {
   say('the fallback is over. What came after her expired nonce is', told(await receipt(old, blocked)));
   await c.cli('wallet', 'new', '--key', 'alice.toml', '--test-wallet', 2);
   Object.assign(process.env, { KESTREL_GENESIS: node.home + '/genesis.toml', KESTREL_ANCHOR: c.anchor.api, KESTREL_NODE: joiners.map(n => n.api).join() });
-  const r = await c.cli('wallet', 'pay', shop.address, 7, '--key', 'alice.toml', '--wait', 'final', '--timeout', '30s');
+  say('a first try:', await c.cli('wallet', 'pay', shop.address, 7, '--key', 'alice.toml', '--timeout', '30s'));
+  say('wallet migrate:', await c.cli('wallet', 'migrate', '--trust-book', '--key', 'alice.toml', '--timeout', '30s'));
+  const r = await c.cli('wallet', 'pay', shop.address, 8, '--key', 'alice.toml', '--wait', 'final', '--timeout', '30s');
   say('wallet pay exits', r.code, r.text);
   if (!r.code) return;
   say('her blocked payment is now', told(await receipt(old, blocked)));

@@ -15,8 +15,10 @@ repro(async () => {
   c.start(old);
   await becomes(old, brief, 'dropped|final', 60); await becomes(node, marker, 'committed|final', 60);
   await c.cli('wallet', 'new', '--key', 'boss.toml', '--test-wallet', 0);
-  const { code, text } = await c.cli('wallet', 'pay', other.address, 7, '--id', 'bill', '--wait', 'final', '--key', 'boss.toml', '--record', 'book',
+  const command = (...args) => c.cli('wallet', ...args, '--key', 'boss.toml', '--record', 'book',
     '--genesis', c.dir + '/net/genesis.toml', ...c.operator.slice(0, 2), '--node', c.nodes.map(n => n.api).join(), '--timeout', '60s');
+  const migration = await command('migrate', '--trust-book'), { code, text } = migration.code ? migration : await command('pay', other.address, 7, '--id', 'bill');
   say(`wallet pay exits ${code}, and the revoked wage is ${told(await receipt(old, wage))}:\n${text}`);
   if (/gave up at the --timeout/.test(text)) return 'the wallet pays nothing from a key with a blocked revoked payment, and only times out';
+  if (code) throw new Error(text);
 });

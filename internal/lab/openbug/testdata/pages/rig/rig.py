@@ -281,15 +281,6 @@ def enact(net, *settings):
         need(p.returncode == 0, 'approve: ' + p.stderr)
     net.settle(blocks=6)
 
-def waives_a_day_later(net, wallet):
-    for _ in range(3):  # some node may still show the payments
-        a_day_passes(net, wallet)
-        if 'Waived 0 ' not in wallet.must('waive').text:
-            return
-        wallet.lose_book()
-        time.sleep(6)
-    need(False, 'the nodes forgot nothing')
-
 NONCES = '10d83d2'
 
 def cancelled_by_nonce(net, door, number, payee):

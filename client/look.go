@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/tx"
+)
+
+// A sight is all that one anchored proof shows of an order.
+type sight struct {
+	*tx.View
+	block   chain.Header
+	cutover uint64
+	// record is the lasting one under the ID's undated key.
+	record tx.Order
+	// stamped says that a record in the table takes the ID, and oldSeries that an earlier release's payroll has the name.
+	stamped, oldSeries bool
+	// dated is the table's word on a dated order, or nil if the node's table does not reach back to its date.
+	dated *chain.OrderRecord
+	// decided is the proven entry that has ended a dated order, if the node has it.
+	decided *Outcome
+}
+
+// A present is the anchor's checkpoint as of some moment in a call. It is asked for only if an answer depends on it.
+type present func() nodes.Floor
+
+func (c *Client) present(ctx context.Context) present {
+	return sync.OnceValue(func() nodes.Floor { return c.trust.FloorNow(ctx) })
+}
+
+func (now present) check(block *chain.Header) error {
+	if checkpoint := now().Final; block.Height < checkpoint {
+		return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+	}
+	return nil
+}
+
+// Records proves an account and the lasting records of up to 100 of its orders, or with none, all of its grants and holds.
+// The view is at least as new as the anchor's checkpoint was when it was called.
+func (c *Client) Records(ctx context.Context, address chain.Key, orders ...chain.OrderKey) (*tx.View, error) {
+	route, now := "grants", c.present(ctx)
+	if len(orders) > 0 {
+		route = "records?orders=" + keyList(orders...)
+	}
+	view, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (*tx.View, error) {
+		_, s, err := c.proveRecords(ctx, turn, address, route, now)
+		if err != nil {
+			return nil, err
+		}
+		return s.View, errors.Join(checkCovers(s.View, orders), now.check(&s.block))
+	})
+	return view, explainRefusal(err, false)
+}
+
+func checkCovers(view *tx.View, orders []chain.OrderKey) (err error) {
+	if len(orders) == 0 {
+		_, err = view.Reserved()
+	}
+	for _, key := range orders {
+		if _, err := view.Order(key); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func keyList(orders ...chain.OrderKey) string {
+	texts := make([]string, len(orders))
+	for i, key := range orders {
+		texts[i] = fmt.Sprintf("%d-%d", key.Series, key.Number)
+	}
+	return strings.Join(texts, ",")
+}
+
+// longRecords lets the table's proof of an old date be as long as a node makes it.
+type longRecords struct{ receiptproof.Records }
+
+func (longRecords) MostBytes() int { return 64 << 20 }
+
+// proveRecords returns one node's answer, and the part of a sight that is not about an order.
+func (c *Client) proveRecords(ctx context.Context, turn *nodes.Turn, address chain.Key, route string, now present) (*receiptproof.Records, *sight, error) {
+	var answer longRecords
+	answered := turn.Await(nodes.Proof)
+	switch err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/accounts/%s/%s", turn.Node, address, route), 0, nil, &answer); {
+	case nodes.HasCode(err, api.CodeNoProof):
+		return nil, nil, c.whyNoAccount(ctx, turn.Node, address, now)
+	case nodes.HasCode(err, api.CodeNotFound):
+		return nil, nil, api.Refuse(api.CodeNotSwitchedOn, "it is of a release that knows no transactions")
+	case err != nil:
+		return nil, nil, err
+	}
+	s := new(sight)
+	err := c.trust.CheckAnchored(ctx, answer.Anchored, func(checker receiptproof.Checker) (err error) {
+		s.View, s.block, err = checker.VerifyRecords(&answer.Records, address)
+		return err
+	})
+	if err != nil {
+		return nil, nil, unsound(err)
+	}
+	settings, err := s.Settings()
+	if err != nil {
+		return nil, nil, unsound(err)
+	}
+	answered()
+	c.trust.NoteProven(&s.block, true)
+	s.cutover = settings.Cutover(s.Account)
+	return &answer.Records, s, nil
+}
+
+// unsound does not wrap, since a refusal that a check has met is not the node's answer to the call.
+func unsound(err error) error { return errors.New("its proof does not hold: " + err.Error()) }
+
+// whyNoAccount tells an account that is missing from one that is not final yet. No proof can show either.
+func (c *Client) whyNoAccount(ctx context.Context, node string, address chain.Key, now present) error {
+	var said api.Account
+	covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said)
+	if err = errors.Join(err, now().Check(covers)); err != nil {
+		return nodes.Plain(err)
+	} else if said.Committed.Exists {
+		return errors.New("the payment that opened the payer's account is not final yet")
+	}
+	return api.Refuse(api.CodeUnknownSender, "%s has no account; an account opens when it is first paid", address)
+}
+
+// look has one node prove an order. A dated one is known to have no record before the second from.
+func (c *Client) look(ctx context.Context, turn *nodes.Turn, order *subject, from uint64, want Firmness, now present) (*sight, error) {
+	e := &order.envelope
+	route := fmt.Sprintf("records?headers=%d", trust.HeadersInProof)
+	if !e.Made {
+		route += "&stamp=" + keyList(e.UndatedKey()) + "&orders=" + keyList(append(slices.Clone(order.series), e.UndatedKey())...)
+	}
+	if !e.Lasting() {
+		route += fmt.Sprintf("&dated=%s&since=%d", keyList(e.Key()), from)
+	}
+	answer, s, err := c.proveRecords(ctx, turn, e.Payer.Account, route, now)
+	if err != nil {
+		return nil, err
+	}
+	if !e.Made {
+		err = s.readID(answer, order)
+	}
+	if err == nil && !e.Lasting() && answer.Table != nil {
+		err = s.readTable(answer, e.Key(), from)
+	}
+	if d := answer.Decided; err == nil && !e.Lasting() && d != nil && (d.Anchored != nil || want == Committed) {
+		s.decided, err = c.verifyDecided(ctx, turn.Node, d, e)
+	}
+	if err != nil {
+		return nil, unsound(err)
+	}
+	return s, nil
+}
+
+func (s *sight) readID(answer *receiptproof.Records, order *subject) (err error) {
+	for _, key := range order.series {
+		record, err := s.Order(key)
+		if err != nil {
+			return err
+		}
+		s.oldSeries = s.oldSeries || record.State == tx.Old
+	}
+	undated := order.envelope.UndatedKey()
+	if s.record, err = s.Order(undated); err != nil || answer.Stamp == nil {
+		return err
+	}
+	table, err := answer.Stamp.Table.Verify(&answer.Batch, s.Address)
+	if err == nil {
+		_, s.stamped, err = receiptproof.StampOf(table, undated, answer.Stamp.Second)
+	}
+	return err
+}
+
+func (s *sight) readTable(answer *receiptproof.Records, key chain.OrderKey, from uint64) error {
+	table, err := answer.Table.Verify(&answer.Batch, s.Address)
+	if err != nil {
+		return err
+	}
+	record, err := table.Find(key, from)
+	s.dated = &record
+	return err
+}
+
+// verifyDecided checks that an entry has entered, and is the order's own.
+func (c *Client) verifyDecided(ctx context.Context, node string, d *receiptproof.Transaction, e *tx.Envelope) (*Outcome, error) {
+	if p := &d.Payment; len(d.Bytes) == 0 {
+		if p.From != e.Payer.Account || !p.Kind().NamesOrder() || p.OrderKey() != e.Key() {
+			return nil, errors.New("its payment is another order's")
+		}
+		outcome, err := c.verify(ctx, node, &d.Proof, p.ID(e.Chain))
+		if err == nil && outcome.Receipt.Batch.IsZero() {
+			err = errors.New("its payment has not entered")
+		}
+		return &outcome, err
+	}
+	t, err := tx.Decode(e.Chain, d.Bytes)
+	if err != nil {
+		return nil, err
+	} else if t.Payer() != e.Payer.Account || t.Key() != e.Key() {
+		return nil, errors.New("its transaction is another order's")
+	}
+	outcome, err := c.verifyEntered(ctx, node, &d.Proof, t)
+	return &outcome, err
+}
+
+// verifyEntered checks that a transaction is committed or final.
+func (c *Client) verifyEntered(ctx context.Context, node string, p *receiptproof.Proof, t *tx.Signed) (Outcome, error) {
+	outcome, err := c.verify(ctx, node, p, t.ID())
+	if err == nil && !outcome.Receipt.Status.Paid() {
+		err = errors.New("its transaction has not entered")
+	}
+	outcome.Payment, outcome.Transaction = nil, t
+	return outcome, err
+}

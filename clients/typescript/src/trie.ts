@@ -1,0 +1,142 @@
+// Proofs of an account's lasting records: see docs/transactions.md. They call nobody, and throw unless everything holds.
+
+import * as v from "valibot";
+import { digest, hexOf } from "./digest.js";
+import { ensure } from "./errors.js";
+import { zero } from "./hashes.js";
+import { hasPast, type OrderKey, packKey } from "./kinds.js";
+import { AccountProof, type Batch, Bytes, Hash, type Hex, type Holding, list, Uint } from "./shapes.js";
+import { indexOf, verifyAccount, verifyAnnex } from "./table.js";
+
+const Sum = v.object({ hash: Hash, bytes: Uint });
+type Sum = v.InferOutput<typeof Sum>;
+
+const Part = v.object({ prefix: Bytes, records: Bytes, path: list(v.object({ bit: Uint, other: Sum })) });
+type Part = v.InferOutput<typeof Part>;
+
+export const RecordsProof = v.object({
+  account: AccountProof,
+  orders: v.optional(Hash, zero),
+  rules: v.optional(Hash, zero),
+  supply: v.optional(v.object({ movements: Uint, hash: Hash, total: Uint }), { movements: 0, hash: zero, total: 0 }),
+  trie: v.optional(Sum),
+  parts: list(Part),
+});
+export type RecordsProof = v.InferOutput<typeof RecordsProof>;
+
+/** The cutover of an account that must migrate before its first lasting order. */
+export const never = 2n ** 32n - 1n;
+
+const states = ["unknown", "open", "paid", "cancelled", "old"] as const;
+
+export interface LastingOrder {
+  state: (typeof states)[number];
+  /** They are empty if it was cancelled before any step, or is old and did not pay. */
+  terms: Hex;
+  /** Reports whether a step has entered. */
+  has(step: number): boolean;
+}
+
+const [settingsKind, orderKind] = [0n, 3n];
+const [keyBytes, leafBytes] = [15, 1024];
+/** Is "/records" in ASCII. */
+const foldMark = "2f7265636f726473";
+
+/** Records are what a proof shows of one account after one batch. The caller must know that the batch is anchored. */
+export class Records {
+  readonly account: Holding;
+  readonly second: bigint;
+  readonly #index: bigint;
+  readonly #parts: { prefix: Hex; values: Map<Hex, Hex> }[];
+
+  constructor(proof: RecordsProof, batch: Batch, address: Hex) {
+    this.account = verifyAccount(proof.account, batch, address);
+    verifyAnnex(proof.account, [proof.orders, proof.rules, supplyRoot(proof)], "the proof of records");
+    this.second = batch.time / 1000n;
+    this.#index = indexOf(proof.account, address);
+    this.#parts = proof.parts.map((part) => ({ prefix: part.prefix, values: verifyPart(part, proof.trie) }));
+  }
+
+  /** What the account's lasting orders must name. */
+  get cutover(): bigint {
+    return hasPast(this.account) ? never : BigInt(`0x0${this.#value(settingsKind, 0n).slice(0, 8)}`);
+  }
+
+  order(key: OrderKey): LastingOrder {
+    const value = this.#value(orderKind, key);
+    const byte = (at: number) => Number.parseInt(value.slice(2 * at, 2 * at + 2) || "0", 16);
+    const [state, terms] = [states[byte(0)], value.slice(2, 34)];
+    ensure(state, "the order's record has a state that this release does not know");
+    const has = (step: number) => state === "paid" || !!((byte(17 + (step >> 3)) >> (step & 7)) & 1);
+    return { state, terms: /^0*$/.test(terms) ? "" : terms, has };
+  }
+
+  #value(kind: bigint, order: OrderKey): Hex {
+    const key = hexOf(this.#index, 4) + hexOf(kind, 1) + packKey(order);
+    const part = this.#parts.find(({ prefix }) => key.startsWith(prefix));
+    ensure(part, "the proof of records does not cover that");
+    return part.values.get(key) ?? "";
+  }
+}
+
+function supplyRoot({ supply: { hash, movements, total }, trie }: RecordsProof): Hex {
+  ensure(!hash.startsWith(foldMark), "the proof of records hides the trie");
+  const root = trie && digest("kestrel/trie/v1", [trie.hash], [trie.bytes]);
+  const folded = root ? foldMark + digest("kestrel/fold/v1", [hash, root]).slice(foldMark.length) : hash;
+  return folded === zero && !movements && !total ? zero : digest("kestrel/supply/v1", [folded], [movements, total]);
+}
+
+interface Stored {
+  key: Hex;
+  value: Hex;
+  bytes: Hex;
+}
+
+/** Returns the values of all the records under a part's prefix, and perhaps of others. */
+function verifyPart({ prefix, records, path }: Part, whole: Sum | undefined): Map<Hex, Hex> {
+  const [stored, key] = [recordsIn(records), prefix.padEnd(2 * keyBytes, "0")];
+  const [first] = stored;
+  ensure(prefix.length <= 2 * keyBytes, "a prefix is longer than a key");
+  let sum = first && sumOf(stored);
+  for (const { bit, other } of path.toReversed()) {
+    // Beyond the prefix, all keys under a fork have it or none has. So one key without it clears the other side.
+    const isWhole = bit < 4 * prefix.length || (bit < 8 * keyBytes && !first?.key.startsWith(prefix));
+    ensure(sum && isWhole, "a proof of records leaves some out");
+    sum = bitOf(key, Number(bit)) ? forkOf(bit, other, sum) : forkOf(bit, sum, other);
+  }
+  ensure(sum?.hash === whole?.hash && sum?.bytes === whole?.bytes, "a proof of records does not lead to the trie's hash");
+  return new Map(stored.map(({ key, value }) => [key, value]));
+}
+
+const bitOf = (key: Hex, bit: number) => (Number.parseInt(key.charAt(bit >> 2), 16) >> (3 - (bit & 3))) & 1;
+
+const forkOf = (bit: bigint, left: Sum, right: Sum): Sum => ({
+  hash: digest("kestrel/trie-fork/v1", [left.hash, right.hash], [bit, left.bytes, right.bytes]),
+  bytes: left.bytes + right.bytes,
+});
+
+function sumOf(stored: Stored[]): Sum {
+  const bytes = stored.map((record) => record.bytes).join("");
+  if (stored.length === 1 || bytes.length <= 2 * leafBytes)
+    return { hash: digest("kestrel/trie-leaf/v1", [bytes]), bytes: BigInt(bytes.length / 2) };
+  let bit = 0;
+  while (bitOf(stored[0]?.key ?? "", bit) === bitOf(stored.at(-1)?.key ?? "", bit)) bit++;
+  const cut = stored.findIndex(({ key }) => bitOf(key, bit));
+  return forkOf(BigInt(bit), sumOf(stored.slice(0, cut)), sumOf(stored.slice(cut)));
+}
+
+function recordsIn(bytes: Hex): Stored[] {
+  const stored: Stored[] = [];
+  const byte = (at: number) => Number.parseInt(bytes.slice(at, at + 2), 16);
+  for (let at = 0; at < bytes.length; ) {
+    const key = bytes.slice(at, at + 2 * keyBytes);
+    // No value is so long that its length takes a varint of over two bytes.
+    const [low, high] = [byte(at + key.length), byte(at + key.length + 2)];
+    const from = at + key.length + (low < 128 ? 2 : 4);
+    const to = from + 2 * (low < 128 ? low : low - 128 + 128 * high);
+    ensure(from < to && to <= bytes.length && key > (stored.at(-1)?.key ?? ""), "the records are malformed, or out of order");
+    stored.push({ key, value: bytes.slice(from, to), bytes: bytes.slice(at, to) });
+    at = to;
+  }
+  return stored;
+}

@@ -1,0 +1,154 @@
+package attendance
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+const (
+	// RescueAfter is how long a quorum may be missing. It outlasts a restart of every node, and leaves a reset time within 30 s.
+	RescueAfter = 20 * time.Second
+	// ReturnAfter is how long a suspended key must be able to vote before it comes back.
+	ReturnAfter = 30 * time.Second
+	// listsApart bounds how fast lists fill the log and redraw the proposers.
+	listsApart = 10 * time.Second
+)
+
+// A Step is what the anchor logs next. The zero value is nothing.
+type Step struct {
+	// Lists says to post List.
+	Lists bool
+	List  anchor.Suspensions
+	// Rescues says to open a fork for the list that is posted.
+	Rescues bool
+	// Stuck says why a chain that has no quorum can't be rescued.
+	Stuck string
+}
+
+// Decide must be called about every second, and its step logged. It goes by the log's state, so a new leader or a restored anchor
+// finishes a rescue that another began.
+func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step {
+	r.look(now, log)
+	after := log.Rules().SuspendAfter
+	switch {
+	case log.Checkpoint().Height == 0: // founders may start at any time
+		return Step{}
+	case after == 0:
+		return r.post(log, nil)
+	case !r.hearsAThird && now.Sub(r.movedAt) >= RescueAfter:
+		return Step{Stuck: "no quorum is left, and the anchor hears no more than a third of the stake, which is too little to go on with"}
+	case r.lacksQuorum(log):
+		return r.rescue(log, r.list(log, date, func(key chain.Key, _ bool) anchor.Cause {
+			if r.polls(key) {
+				return ""
+			}
+			return anchor.Lost
+		}))
+	case r.needsTheSuspended(log):
+		step := r.rescue(log, r.list(log, date, func(key chain.Key, listed bool) anchor.Cause {
+			if r.polls(key) || !listed {
+				return ""
+			}
+			return anchor.Lost
+		}))
+		if step.Rescues {
+			r.recalledAt = now
+		}
+		if step.Stuck == "" {
+			return step
+		}
+	}
+	// A list has a deadline. While nothing becomes final it would bring a reset, which helps only if too few can vote.
+	if (r.standsStill(log) || log.Checkpoint().Fork < log.Fork()) && canGoOn(log.SetAt(log.Required()), r.isAble) {
+		return Step{}
+	}
+	list := r.list(log, date, func(key chain.Key, listed bool) anchor.Cause { return r.causeOf(key, listed, after) })
+	if log.Lists(list) || !canGoOn(log.SetListing(log.Registrations(), list), r.isAble) {
+		return Step{}
+	}
+	return r.post(log, list)
+}
+
+func (r *Register) post(log *anchor.Log, list anchor.Suspensions) Step {
+	if log.Lists(list) || r.now.Sub(r.listedAt) < listsApart {
+		return Step{}
+	}
+	r.listedAt = r.now
+	return Step{Lists: true, List: list}
+}
+
+// list goes through the coming seats. A key that stays listed keeps its cause and date.
+func (r *Register) list(log *anchor.Log, date chain.Time, causeOf func(key chain.Key, listed bool) anchor.Cause) (list anchor.Suspensions) {
+	posted := log.SuspendedAt(log.Registrations())
+	for _, v := range log.SetAt(log.Registrations()).Seated() {
+		was := posted.Of(v.Key)
+		if cause := causeOf(v.Key, was != nil); cause != "" && was != nil {
+			list = append(list, *was)
+		} else if cause != "" {
+			list = append(list, anchor.Suspension{Key: v.Key, Cause: cause, Since: date})
+		}
+	}
+	slices.SortFunc(list, func(a, b anchor.Suspension) int { return a.Key.Compare(b.Key) })
+	return list
+}
+
+// causeOf returns why a key is to be listed on a chain that has a quorum, or "".
+func (r *Register) causeOf(key chain.Key, listed bool, after time.Duration) anchor.Cause {
+	switch is := r.keys[key]; {
+	case listed && r.isAble(key) && is.able.Sub(is.ableFrom) >= ReturnAfter, !listed && r.since(is.seated, is.able) < after:
+		return ""
+	case r.polls(key):
+		return anchor.Unable
+	}
+	return anchor.Silent
+}
+
+// lacksQuorum counts all that were lately heard. So liars can bring a rescue only if they could stop the chain anyway.
+// A new fork's set gets its time too, since joiners may start at the reset.
+func (r *Register) lacksQuorum(log *anchor.Log) bool {
+	set := log.SetAt(log.Required())
+	return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return key != chain.Keyless && r.since(r.movedAt, r.keys[key].heard) < RescueAfter
+	}))
+}
+
+// needsTheSuspended reports that the chain stands still although its voters poll, and that a suspended key is back. On a halted chain that key
+// may never be able to vote, and without it the bar may be out of reach. Liars that come back one by one can't cause a storm of resets.
+func (r *Register) needsTheSuspended(log *anchor.Log) bool {
+	set := log.SetAt(log.Required())
+	if !r.standsStill(log) || r.now.Sub(r.recalledAt) < log.Rules().SuspendAfter {
+		return false
+	}
+	return slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return !set.Has(v.Key) && r.polls(v.Key) && log.HasStake(v.Key) })
+}
+
+func (r *Register) standsStill(log *anchor.Log) bool {
+	return r.since(r.movedAt) >= max(RescueAfter, 3*log.Rules().BlockInterval)
+}
+
+// rescue first posts the list, and then opens the fork.
+func (r *Register) rescue(log *anchor.Log, list anchor.Suspensions) Step {
+	set, next := log.SetAt(log.Required()), log.SetListing(log.Registrations(), list)
+	switch {
+	case !canGoOn(next, r.polls):
+		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll would be none after every registration, with a stake of %d in %d",
+			next.StakeOf(r.polls), next.Whole())}
+	case !anchor.AreWitnesses(set, r.polls) || !areWitnesses(append(log.Replaced(log.Registrations()), log.SetListing(log.Registrations(), log.SuspendedAt(log.Required()))), r.polls):
+		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll, with a stake of %d in %d, are too few to show that the rest have not gone on with a restored anchor",
+			set.StakeOf(r.polls), set.Voting())}
+	case !log.Lists(list):
+		r.listedAt = r.now
+		return Step{Lists: true, List: list}
+	}
+	return Step{Rescues: next.Hash() != set.Hash()}
+}
+
+// canGoOn also wants over a third, by which rounds are skipped and renewals asked for. Only rounding can leave a quorum short of that.
+func canGoOn(set *chain.Set, has func(chain.Key) bool) bool {
+	stake := set.StakeOf(has)
+	return set.IsQuorum(stake) && set.MeetsEveryQuorum(stake)
+}

@@ -1,0 +1,47 @@
+package authority
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// CountsCommits is false while a registration is due. A commit bears no time, so a roll call could not tell whether it came too late.
+func (a *Authority) CountsCommits() bool { return a.log.TakesCommits() && !a.isDue(a.log.Required()) }
+
+// IsKeptBy reports that a reader holds the block's commit or a higher one, with the entries that a roll call needs to take it back.
+func (p *Pending) IsKeptBy(s Saved) bool {
+	return p.CommitsAfter > 0 && s.Synced >= p.CommitsAfter && s.Kept >= p.Block.Height
+}
+
+// LacksCommit reports that a reader on this log's fork and cursor must hand back a commit before its answer counts.
+// A block that commits made final is within one proof of a checkpoint which their savers hold.
+func (c *RollCall) LacksCommit(kept chain.Height) bool {
+	return c.authority.CountsCommits() && min(kept, c.log.Checkpoint().Height+anchor.MaxProof) > c.Noted()
+}
+
+// DraftCommit takes back a commit as DraftInherited does a notice. Its headers start at or below a block that the anchor has signed for.
+func (a *Authority) DraftCommit(now chain.Time, commit *anchor.Commit, from chain.Header) (*Change, error) {
+	block := commit.Certificate.Header
+	if !a.CountsCommits() || !a.awaitsHigher(block) {
+		return nil, nil
+	}
+	if err := a.log.CheckCommit(a.verifier, commit, from); err != nil {
+		return nil, err
+	}
+	c := a.Draft(now)
+	c.Announced = &Announcement{Block: block, Time: now, Inherited: true, Unnoticed: true}
+	return c, nil
+}
+
+// HasUnnoticed reports that the inherited block came back as a commit.
+func (a *Authority) HasUnnoticed() bool {
+	return a.agreed.Announced != nil && a.agreed.Announced.Unnoticed
+}
+
+// makesCommitLate reports that a change would begin an epoch at whose end a registration is due, which that block lacks.
+func (a *Authority) makesCommitLate(c *Change) bool {
+	return a.HasUnnoticed() && a.log.Registrations() > a.log.Required() &&
+		slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Epoch != nil })
+}

@@ -1,0 +1,84 @@
+package intake
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// overOneConnection makes the doorway's client speak only HTTP/2.
+func (d *doorway) overOneConnection() {
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: d.roots}, Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP2(true)
+	d.client = &http.Client{Transport: transport}
+}
+
+type heldCall struct {
+	StatusCode int
+	Body       io.Reader
+}
+
+func (d *doorway) hold(url string) heldCall {
+	held, err := d.client.Get(url + "/hold")
+	must.Pass(d, err)
+	d.Cleanup(func() { held.Body.Close() })
+	if held.ProtoMajor != 2 {
+		d.Fatalf("it speaks %s", held.Proto)
+	}
+	return heldCall{held.StatusCode, held.Body}
+}
+
+func TestEachStreamCountsAsAConnectionAndGivesWayAlone(t *testing.T) {
+	d := openDoorway(t, NeedNone)
+	d.overOneConnection()
+	var held []heldCall
+	for range d.server.Connections - 1 {
+		held = append(held, d.hold("https://"+d.secure))
+	}
+	if got := d.hold("https://" + d.secure).StatusCode; got != http.StatusTooManyRequests || held[len(held)-1].StatusCode != http.StatusOK {
+		t.Errorf("the stream past the limit got %d", got)
+	}
+	if got := d.hold(d.as(d.shop, "")).StatusCode; got != http.StatusOK {
+		t.Errorf("a key's stream got %d", got)
+	}
+	_, _ = io.ReadAll(held[0].Body) // it returns only because the stalest was ended
+	d.server.open.mu.Lock()
+	defer d.server.open.mu.Unlock()
+	if got := d.server.open.shares["127.0.0.1"].used; got != int64(len(held)) {
+		t.Errorf("the address has %d places left, of %d", got, len(held)+1)
+	}
+}
+
+func TestStreamsOfOneConnectionKeepTheirOwnKeys(t *testing.T) {
+	d := openDoorway(t, NeedAll)
+	d.overOneConnection()
+	d.hold(d.as(d.shop, ""))
+	for url, want := range map[string]string{d.as(d.operator, "/"): "the key ops", d.as(d.shop, "/v1/status"): "the key shop", "https://" + d.secure + "/v1/status": "needs an API key"} {
+		if got := d.get(url); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestFramesAreNotTakenForLinesOfAHeader(t *testing.T) {
+	const settings, ping = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x00\n\n\n\n\n\n\n\n"
+	conn := must.Get(net.Dial("tcp", openDoorway(t, NeedNone).plain))
+	defer conn.Close()
+	must.Pass(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	must.Get(io.WriteString(conn, http2Start+settings))
+	answers := bufio.NewReader(conn)
+	for range mostHeaders {
+		must.Get(io.WriteString(conn, ping))
+		for range strings.Count(ping, "\n") {
+			_, err := answers.ReadString('\n')
+			must.Pass(t, err)
+		}
+	}
+}

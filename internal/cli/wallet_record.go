@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/wholefile"
+	"harbor.example/kestrel/tx"
+)
+
+// payrollsKept is how many finished payrolls a new one is compared with.
+const payrollsKept = 24
+
+// A record is a folder with a note for each order whose outcome no command has printed. It catches a person's slips.
+// Only the ledger decides what has paid.
+type record struct {
+	// dir is empty if the wallet keeps none.
+	dir     string
+	chainID chain.Hash
+	payer   chain.Key
+}
+
+type note struct {
+	Chain  chain.Hash `json:"chain"`
+	Payer  chain.Key  `json:"payer"`
+	ID     string     `json:"id"`
+	Placed time.Time  `json:"placed,omitzero"`
+	// Transfer is a single order's. Rows has a mark for each of a payroll's.
+	Transfer *tx.Transfer `json:"transfer,omitempty"`
+	Rows     []byte       `json:"rows,omitempty"`
+	// Told says that some command has printed the outcome, and that the note stays only to warn of a repeat.
+	Told bool `json:"told,omitempty"`
+
+	path    string
+	written time.Time
+}
+
+// pathOf names the note of an order that its caller has named.
+func (r record) pathOf(id string, placed time.Time) string {
+	return filepath.Join(r.dir, "order-"+shortHash(r.chainID, r.payer, client.PlainID(id), placed.Unix()))
+}
+
+func shortHash(parts ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, parts...))
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+func (r record) write(n *note) error {
+	if r.dir == "" {
+		return nil
+	} else if n.path == "" {
+		n.path = r.pathOf(n.ID, n.Placed)
+	}
+	n.Chain, n.Payer, n.ID = r.chainID, r.payer, client.PlainID(n.ID)
+	text, err := json.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return wholefile.WriteBytes(n.path, 0o600, text)
+}
+
+func readNote(path string) (*note, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	n := &note{path: path, written: info.ModTime()}
+	if err == nil && len(text) > 1 { // the last release's have only their names
+		if err = json.Unmarshal(text, n); err != nil {
+			err = fmt.Errorf("%s is damaged, so move it away: %w", path, err)
+		}
+	}
+	return n, err
+}
+
+func (r record) glob(pattern string) (paths []string) {
+	if r.dir == "" {
+		return nil
+	}
+	names, _ := fs.Glob(os.DirFS(r.dir), pattern) // the patterns are well formed
+	for _, name := range names {
+		if !strings.Contains(name, ".") { // a lock, or a write that is under way
+			paths = append(paths, filepath.Join(r.dir, name))
+		}
+	}
+	return paths
+}
+
+// notes returns the payer's that match some patterns, oldest first.
+func (r record) notes(patterns ...string) (notes []*note, _ error) {
+	for _, pattern := range patterns {
+		for _, path := range r.glob(pattern) {
+			if n, err := readNote(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			} else if err == nil && n.Chain == r.chainID && n.Payer == r.payer {
+				notes = append(notes, n)
+			}
+		}
+	}
+	slices.SortStableFunc(notes, func(a, b *note) int { return a.written.Compare(b.written) })
+	return notes, nil
+}
+
+// The notes of orders that a caller has named, of those whose ID a command has made, and of finished payrolls.
+const namedNotes, madeNotes, paidNotes = "order-*", "untold-*", "payroll-*"
+
+// unfinished returns the notes of the orders whose outcome nobody has seen.
+func (r record) unfinished() ([]*note, error) {
+	notes, err := r.notes(namedNotes, madeNotes)
+	return slices.DeleteFunc(notes, func(n *note) bool { return n.Told }), err
+}
+
+// forget is for the command that was asked to pay the order, once it has printed the outcome.
+func (r record) forget(id string, placed time.Time) (err error) {
+	if r.dir == "" {
+		return nil
+	}
+	paths := []string{r.pathOf(id, placed)}
+	if !client.DateOfID(id).IsZero() {
+		paths = append(paths, r.glob(madeNotes+client.PlainID(id))...)
+	}
+	for _, path := range paths {
+		if gone := os.Remove(path); gone == nil {
+			_ = os.Remove(path + ".lock") // a killed command's is only litter
+			err = errors.Join(err, wholefile.SyncFolder(r.dir))
+		} else if _, missing := os.Lstat(path); missing == nil {
+			err = errors.Join(err, gone)
+		}
+	}
+	return err
+}
+
+// close notes that an order has ended, and that some command has said so. anyPaid is false if it paid nothing.
+func (r record) close(n *note, anyPaid bool) error {
+	switch kept := *n; {
+	case r.dir == "" || !anyPaid:
+	case strings.HasPrefix(filepath.Base(n.path), "untold-"): // its own command may yet be repeated
+		kept.Told = true
+		return r.write(&kept)
+	case n.Rows != nil:
+		kept.Told, kept.path = true, filepath.Join(r.dir, "payroll-"+shortHash(r.chainID, r.payer, client.PlainID(n.ID)))
+		if err := errors.Join(r.write(&kept), r.dropOldPayrolls()); err != nil {
+			return err
+		}
+	}
+	return r.forget(n.ID, n.Placed)
+}
+
+func (r record) dropOldPayrolls() error {
+	if len(r.glob(paidNotes)) <= payrollsKept {
+		return nil
+	}
+	notes, err := r.notes(paidNotes)
+	for _, n := range notes[:max(len(notes)-payrollsKept, 0)] {
+		_ = os.Remove(n.path) // the next payroll tries again
+	}
+	return err
+}
+
+// hold takes a note's lock, unless a command that still runs has it. The lock ends with the process.
+func hold(path string) (release func(), held bool, err error) {
+	lock := flock.New(path + ".lock")
+	if held, err = lock.TryLock(); !held {
+		return nil, false, errors.Join(err, lock.Close())
+	}
+	return func() {
+		if _, missing := os.Lstat(path); missing != nil {
+			_ = os.Remove(lock.Path()) // it is only litter
+		}
+		_ = lock.Close() // closing frees the lock whatever it returns
+	}, true, nil
+}

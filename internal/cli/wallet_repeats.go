@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/tx"
+)
+
+// To the ledger, a sheet under a second name is a second payroll. So before one begins, its rows are compared with what the key has lately paid.
+
+// paymentsCompared is how many of the key's newest payments that covers, besides the record.
+const paymentsCompared = 10_000
+
+// A mark is a short hash of a row: of its payee and amount, and then of its reference, or 0 if it has none.
+type mark struct {
+	debt      uint64
+	reference uint32
+}
+
+const markSize = 12
+
+func markOf(row tx.Transfer) (m mark) {
+	m.debt = binary.BigEndian.Uint64(row.To[:]) ^ row.Amount*0x9e3779b97f4a7c15
+	if row.Reference != (tx.Reference{}) {
+		m.reference = crc32.ChecksumIEEE(row.Reference[:]) | 1
+	}
+	return m
+}
+
+func marksOf(rows []tx.Transfer) (marks []byte) {
+	for _, row := range rows {
+		m := markOf(row)
+		marks = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(marks, m.debt), m.reference)
+	}
+	return marks
+}
+
+func (n *note) marks() (marks []mark) {
+	if n.Transfer != nil {
+		return []mark{markOf(*n.Transfer)}
+	}
+	for packed := n.Rows; len(packed) >= markSize; packed = packed[markSize:] {
+		marks = append(marks, mark{binary.BigEndian.Uint64(packed), binary.BigEndian.Uint32(packed[8:])})
+	}
+	return marks
+}
+
+// A markSet takes two rows for one debt if they differ only in that one has no reference.
+type markSet struct {
+	marks map[mark]bool
+	debts map[uint64]bool
+}
+
+func setOf(marks []mark) markSet {
+	s := markSet{make(map[mark]bool, len(marks)), make(map[uint64]bool, len(marks))}
+	for _, m := range marks {
+		s.marks[m], s.debts[m.debt] = true, true
+	}
+	return s
+}
+
+func (s markSet) hasLike(m mark) bool {
+	return s.debts[m.debt] && (m.reference == 0 || s.marks[m] || s.marks[mark{debt: m.debt}])
+}
+
+// repeats are a sheet's rows that are like other payments.
+type repeats struct {
+	rows []int
+	// places say where those payments are, and unfinished is one of them that may still pay.
+	places     []string
+	unfinished string
+	// newest is the latest transaction with a like transfer, if there is one.
+	newest chain.Hash
+}
+
+// findRepeats does only what --repeated pay does not answer, if that is given.
+func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error) {
+	notes, err := r.record.unfinished()
+	answered := given(r.Repeated) == payThem
+	var sent []api.AccountPayment
+	if err == nil && !answered {
+		notes, sent, err = r.pastPayments(ctx)
+	}
+	if err != nil {
+		return found, fmt.Errorf("nothing was sent, since the rows could not be compared with the key's other payments: %w", err)
+	}
+	rows := map[int]bool{}
+	compare := func(place string, marks []mark) (alike int) {
+		others := setOf(marks)
+		for i := 0; i < len(r.file.rows) && len(marks) > 0; i++ {
+			if others.hasLike(markOf(r.file.rows[i])) {
+				rows[i], alike = true, alike+1
+			}
+		}
+		if alike > 0 {
+			found.places = append(found.places, place)
+		}
+		return alike
+	}
+	for _, n := range notes {
+		place := fmt.Sprintf("the order %q", n.ID)
+		if n.Rows != nil {
+			place = fmt.Sprintf("the payroll %q", n.ID)
+		}
+		if !r.continues(n.ID) && compare(place, n.marks()) > 0 && !n.Told {
+			found.unfinished = place
+		}
+	}
+	if len(rows) < len(r.file.rows) && len(sent) > 0 {
+		own, marks := setOf((&note{Rows: marksOf(r.file.rows)}).marks()), make([]mark, len(sent))
+		for i, row := range slices.Backward(sent) {
+			marks[i] = markOf(transferOf(&row.Payment))
+			if paid, isTransfer := tx.ReadTransfer(&row.Payment); isTransfer && own.hasLike(marks[i]) {
+				found.newest = paid.Transaction
+			}
+		}
+		compare("the key's recent payments", marks)
+	}
+	found.rows = slices.Sorted(maps.Keys(rows))
+	return found, nil
+}
+
+// continues reports whether the run's payroll is the one with a name, or the rest of that.
+func (r *payrollRun) continues(name string) bool {
+	own := client.PlainID(r.payroll().Name)
+	return own == name || (strings.HasPrefix(own, name+"/") && strings.ReplaceAll(own[len(name):], "/rest", "") == "")
+}
+
+func (r *payrollRun) pastPayments(ctx context.Context) (notes []*note, sent []api.AccountPayment, err error) {
+	if notes, err = r.record.notes(namedNotes, madeNotes, paidNotes); err != nil {
+		return nil, nil, err
+	}
+	sent, err = r.nodes.LatestSent(ctx, r.Address(), paymentsCompared)
+	return notes, slices.DeleteFunc(sent, func(row api.AccountPayment) bool { return row.Receipt.Status.Decided() && !row.Receipt.Status.Paid() }), err
+}

@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/tx"
+)
+
+// Only what can never change is in capitals.
+var stateWords = map[client.State]string{
+	client.Unpaid:    "not paid so far: if it was sent, it may pay",
+	client.Open:      "open: some rows have paid, and the rest are reserved",
+	client.Paid:      "PAID",
+	client.Dropped:   "DROPPED",
+	client.Cancelled: "CANCELLED",
+	refused:          "REFUSED: its ID belongs to another order",
+	unseen:           "not looked up: it may have paid, or may yet",
+}
+
+// These stand for a lookup's errors.
+const refused, unseen client.State = "refused", "unknown"
+
+// shownOrder is an order in JSON.
+type shownOrder struct {
+	ID     string       `json:"key"`
+	State  client.State `json:"state"`
+	Placed time.Time    `json:"placed,omitzero"`
+	// Transfer is a single order's, if that is known. Rows counts a payroll's, and Reserved is what those that are unpaid hold.
+	*tx.Transfer
+	Rows     int    `json:"rows,omitempty"`
+	Reserved uint64 `json:"reserved,string,omitempty"`
+	// PaidRows had paid before a payroll's cancel, or up to 999 fewer if its last step was among them.
+	PaidRows int `json:"paid_rows,omitempty"`
+}
+
+// rowsBeforeCancel returns PaidRows for any order that is cancelled, since its ID may be a payroll's name.
+func (p *payer) rowsBeforeCancel(ctx context.Context, n *note, state client.State) (int, error) {
+	if state != client.Cancelled || !client.DateOfID(n.ID).IsZero() {
+		return 0, nil
+	}
+	key := chain.Order{Payer: p.Address(), ID: n.ID}.Key()
+	view, err := p.nodes.Records(ctx, p.Address(), key)
+	if err != nil {
+		return 0, fmt.Errorf("%q is cancelled, but if it is a payroll, some of its rows may have paid: %w", n.ID, err)
+	}
+	record, err := view.Order(key)
+	return record.Steps.Len() * tx.MaxOperations, err
+}
+
+func cancelledAfter(rows int) string {
+	return fmt.Sprintf("CANCELLED, after up to %s had paid; run its sheet again to see which", counted(rows, "row"))
+}
+
+// look asks the ledger about a note's order. A payroll's date is no part of its name.
+func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
+	order := client.Order{Key: n.ID, Placed: n.Placed}
+	if n.Rows != nil {
+		order.Placed = time.Time{}
+	} else if n.Transfer != nil {
+		order.Transfers = []tx.Transfer{*n.Transfer}
+	}
+	return p.nodes.Show(ctx, p.Address(), order)
+}
+
+func hasEnded(state client.State) bool {
+	return state == client.Paid || state == client.Cancelled || state == client.Dropped || state == refused
+}
+
+// closeNote is for a command that has printed the state of another's order.
+func (p *payer) closeNote(n *note, o shownOrder) error {
+	if !hasEnded(o.State) {
+		return nil
+	}
+	return p.record.close(n, o.State == client.Paid || o.PaidRows > 0)
+}
+
+type walletShowCommand struct {
+	ID     string  `arg:"" help:"The order's ID, or the payroll's name."`
+	Placed *moment `placeholder:"TIME" help:"The date that the order was given with --placed."`
+	payerFlags
+}
+
+func (c *walletShowCommand) Run(ctx context.Context) error {
+	return c.usePayer(ctx, false, func(ctx context.Context, p *payer) error {
+		n, noted, err := p.noteOf(c.ID, c.Placed)
+		if err != nil {
+			return err
+		}
+		outcome, err := p.look(ctx, n)
+		if err != nil {
+			return err
+		}
+		shown := shownOrder{ID: outcome.Key, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer}
+		if transfers := show(outcome).Transfers; len(transfers) == 1 {
+			shown.Transfer = &transfers[0]
+		}
+		if shown.PaidRows, err = p.rowsBeforeCancel(ctx, n, shown.State); err != nil {
+			return err
+		}
+		if err := c.printOrders([]shownOrder{shown}, shown); err != nil || !noted {
+			return err
+		}
+		return p.closeNote(n, shown)
+	})
+}
+
+// noteOf returns the note of an unfinished order, or else a new one. It refuses a date that differs from the note's.
+func (p *payer) noteOf(id string, placed *moment) (_ *note, noted bool, _ error) {
+	notes, err := p.record.unfinished()
+	notes = slices.DeleteFunc(notes, func(n *note) bool { return n.ID != client.PlainID(id) })
+	for _, n := range notes {
+		if (placed == nil && len(notes) == 1) || n.Placed.Unix() == given(placed).Unix() || n.Rows != nil || !client.DateOfID(id).IsZero() {
+			return n, true, nil
+		}
+	}
+	if len(notes) > 0 {
+		sent := "no date"
+		if !notes[0].Placed.IsZero() {
+			sent = "the date " + notes[0].Placed.Format(time.RFC3339)
+		}
+		err = fmt.Errorf("this wallet has sent %q with %s; give that, or add --no-record if you mean another order", notes[0].ID, sent)
+	}
+	return &note{ID: client.PlainID(id), Placed: given(placed).Time}, false, err
+}
+
+type walletPendingCommand struct{ payerFlags }
+
+func (c *walletPendingCommand) Run(ctx context.Context) error {
+	return c.usePayer(ctx, false, func(ctx context.Context, p *payer) error {
+		notes, err := p.record.unfinished()
+		if err != nil {
+			return err
+		}
+		orders, stale := p.lookAll(ctx, notes)
+		if stale != nil {
+			fmt.Fprintf(os.Stderr, "The list may be out of date: %v\n", printable(stale))
+		}
+		if len(orders) == 0 && !c.JSON {
+			_, err = fmt.Println("No orders are pending.")
+		} else {
+			err = c.printOrders(orders, orders)
+		}
+		for i := 0; i < len(notes) && err == nil; i++ {
+			err = p.closeNote(notes[i], orders[i])
+		}
+		return err
+	})
+}
+
+// lookAll returns the notes' orders, and then the payrolls that other devices have left open.
+func (p *payer) lookAll(ctx context.Context, notes []*note) ([]shownOrder, error) {
+	orders := make([]shownOrder, len(notes))
+	var holds map[chain.OrderKey]tx.Hold
+	var looking errgroup.Group
+	looking.SetLimit(16)
+	looking.Go(func() error {
+		view, err := p.nodes.Records(ctx, p.Address())
+		if err == nil {
+			holds, err = view.Holds()
+		} else if refusal, _ := errors.AsType[*client.Refusal](err); refusal != nil && refusal.Code == api.CodeUnknownSender {
+			return nil
+		}
+		return err
+	})
+	for i, n := range notes {
+		looking.Go(func() error {
+			outcome, err := p.look(ctx, n)
+			paidRows, untold := p.rowsBeforeCancel(ctx, n, outcome.State)
+			if err = cmp.Or(err, untold); errors.Is(err, client.ErrKeyReused) {
+				outcome.State, err = refused, nil
+			} else if err != nil {
+				outcome.State = unseen
+			}
+			orders[i] = shownOrder{ID: n.ID, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer, Rows: len(n.Rows) / markSize, PaidRows: paidRows}
+			return err
+		})
+	}
+	err := looking.Wait()
+	for i := range orders {
+		key := chain.Order{Payer: p.Address(), ID: orders[i].ID}.Key()
+		orders[i].Reserved = uint64(holds[key])
+		delete(holds, key)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(holds), chain.OrderKey.Compare) {
+		orders = append(orders, shownOrder{State: client.Open, Reserved: uint64(holds[key])})
+	}
+	return orders, err
+}
+
+func (f *walletFlags) printOrders(orders []shownOrder, asJSON any) error {
+	if f.JSON {
+		return printJSON(asJSON)
+	}
+	rows := newTable()
+	for _, o := range orders {
+		var what string
+		switch {
+		case o.Transfer != nil:
+			what = fmt.Sprintf("%s to %s, with reference %s", number(o.Amount), o.To, reference(o.Reference))
+		case o.Rows > 0:
+			what = "a payroll of " + counted(o.Rows, "row")
+		case o.ID == "":
+			what = fmt.Sprintf("a payroll from another device, which holds %s", number(o.Reserved))
+		case o.State == client.Unpaid && o.Placed.IsZero() && client.DateOfID(o.ID).IsZero():
+			what = "if the order had a --placed, give that"
+		}
+		state := stateWords[o.State]
+		if o.PaidRows > 0 {
+			state = cancelledAfter(o.PaidRows)
+		}
+		rows.add(cmp.Or(o.ID, "?")+placedFlag(o.Placed), state, what)
+	}
+	return rows.Flush()
+}

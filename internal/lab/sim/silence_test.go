@@ -1,0 +1,328 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// acrossSites has the reference's delays and the default pace. With busy, payments go through their owners.
+func acrossSites(validators int, busy bool) func(*plan) {
+	return func(p *plan) {
+		referenceSet(validators, fourSites)(p)
+		p.blockInterval, p.alwaysBusy = chain.DefaultBlockInterval, busy
+	}
+}
+
+func (w *world) site(number int) []*node {
+	return w.nodesWhere(func(n *node) bool { return siteOf(n.index) == number })
+}
+
+// A day is a crowd that pays at the nodes which no fault hits, so that its waits are the chain's and not a client's.
+type day struct {
+	*world
+	crowd *crowd
+	began chain.Time
+}
+
+func (w *world) beginDay(victims []*node) *day {
+	d := &day{world: w, crowd: w.gatherCrowd(), began: w.now.Add(time.Second)}
+	d.crowd.shunned, d.crowd.overdrafts, d.crowd.copied = victims, 0, 0
+	d.crowd.offer(100, 2*time.Second+w.dice.span(0, time.Second))
+	return d
+}
+
+// worstWait is the p99 to a commit, in the worst 10 s of sends so far. It ends the day.
+func (d *day) worstWait() (worst time.Duration) {
+	end := d.now
+	d.crowd.offer(0, 2*time.Second)
+	for from := d.began; from.Add(9*time.Second) < end; from = from.Add(time.Second) {
+		worst = max(worst, d.crowd.wait(0.99, from, from.Add(10*time.Second)))
+	}
+	d.crowd.stopped = true
+	return worst
+}
+
+func (d *day) failedRounds() uint64 {
+	return statusOf(d.nodesWhere(func(n *node) bool { return !slices.Contains(d.crowd.shunned, n) })[0]).Counters.ExtraRounds
+}
+
+// countStalls counts the gaps of over half a second between blocks.
+func (w *world) countStalls() *int {
+	stalls, head, since := 0, w.model.head(), w.now
+	w.drop(func(_, _ *node, _ *wire.Message) bool {
+		if w.model.head() != head {
+			if w.now.Sub(since) > time.Second/2 {
+				stalls++
+			}
+			head, since = w.model.head(), w.now
+		}
+		return false
+	})
+	return &stalls
+}
+
+func saysSlow(n *node) bool { return n.process.replica.Peers.SaysSlow(n.id) }
+
+func freeze(nodes []*node) (thaw func()) {
+	each(nodes, func(n *node) { n.process.paused = true })
+	return func() { each(nodes, func(n *node) { n.process.resume() }) }
+}
+
+// awaitTurnOf runs until one of some nodes has just been given the first turn of a height.
+func (w *world) awaitTurnOf(nodes []*node) {
+	w.commitBlocks(1)
+	w.within(time.Minute, "a victim's turn", func() bool {
+		head := w.model.head()
+		return slices.Contains(nodes, w.nodeOf(w.rota(head.Fork, head.Height+1)[0]))
+	})
+}
+
+// The sites' delays alone make about 0.4 s, or 0.6 s through owners.
+func TestAnyOneFailureHoldsPaymentsForLittleOverASecond(t *testing.T) {
+	t.Parallel()
+	slow.NeedsFaultsTag(t)
+	for name, fail := range map[string]func(w *world, site []*node) (end func()){
+		"a proposer freezes": func(w *world, site []*node) func() { w.awaitTurnOf(site[:1]); return freeze(site[:1]) },
+		"its disk hangs": func(w *world, site []*node) func() {
+			w.awaitTurnOf(site[:1])
+			return set(&site[0].process.slowness, 5*time.Second)
+		},
+		"a site freezes":    func(_ *world, site []*node) func() { return freeze(site) },
+		"a site is cut off": func(w *world, site []*node) func() { return w.cut(site, false, true) },
+		"a site is mute":    func(w *world, site []*node) func() { return w.cut(site, true, false) },
+	} {
+		for _, busy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, busy %t", name, busy), func(t *testing.T) {
+				t.Parallel()
+				play(t, 2, acrossSites(10, busy), func(w *world) {
+					d := w.beginDay(w.site(0))
+					w.awaitTurnOf(w.site(0))
+					w.runFor(w.dice.span(0, 200*time.Millisecond))
+					end := fail(w, w.site(0))
+					w.runFor(5 * time.Second)
+					end()
+					w.runFor(10 * time.Second)
+					worst := d.worstWait()
+					t.Logf("the worst wait was %s, with %d failed rounds", worst, d.failedRounds())
+					w.expect(worst <= 1300*time.Millisecond, "the worst wait was %s", worst)
+				})
+			})
+		}
+	}
+}
+
+func TestANodeThatCannotGetAPaymentCommittedSaysSoWithinASecond(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []bool{false, true} {
+		play(t, 3, acrossSites(10, false), func(w *world) {
+			d, isCutOff := w.beginDay(w.site(0)), func(n *node) bool { return statusOf(n).CutOff }
+			w.untilHealed(w.cut(w.site(0), oneWay, false))
+			w.runFor(time.Second)
+			for range 30 {
+				w.expect(slices.Equal(w.nodesWhere(isCutOff), w.site(0)), "%v say that they are cut off", w.nodesWhere(isCutOff))
+				w.runFor(100 * time.Millisecond)
+			}
+			d.crowd.stopped = true
+		})
+	}
+}
+
+func TestAProposerThatFreezesAtRestCostsAPaymentNoMore(t *testing.T) {
+	t.Parallel()
+	play(t, 5, acrossSites(10, false), func(w *world) {
+		w.runFor(3 * time.Second)
+		w.awaitTurnOf(w.site(0))
+		w.runFor(w.dice.span(50*time.Millisecond, 500*time.Millisecond))
+		w.untilHealed(freeze(w.site(0)))
+		pay := w.smallPayment(payingWallets, 0)
+		w.site(1)[0].process.submit(pay)
+		w.within(1350*time.Millisecond, "it commits", func() bool { return w.entered(pay) })
+	})
+}
+
+func TestAFlappingSiteCostsOneWait(t *testing.T) {
+	t.Parallel()
+	for name, oneWay := range map[string]bool{"cut off": false, "mute": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, acrossSites(10, false), func(w *world) {
+				d, stalls := w.beginDay(w.site(0)), w.countStalls()
+				for range 4 {
+					heal := w.cut(w.site(0), oneWay, false)
+					w.runFor(w.dice.span(1200*time.Millisecond, 2500*time.Millisecond))
+					heal()
+					w.runFor(w.dice.span(time.Second, 4*time.Second))
+				}
+				w.expect(*stalls <= 1, "four flaps made %d stalls", *stalls)
+				d.crowd.rate = 0
+				w.within(70*time.Second, "the site has its turns again", func() bool { return !slices.ContainsFunc(w.site(0), saysSlow) })
+			})
+		})
+	}
+}
+
+func TestASiteThatReturnsVotesOnEachBlockAgainAndSlowsNobody(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		play(t, 2, acrossSites(10, false), func(w *world) {
+			d, back := w.beginDay(w.site(0)), w.site(0)[0]
+			heal := w.cut(w.site(0), false, true)
+			w.runFor(away)
+			stalls := w.countStalls()
+			heal()
+			w.runFor(3 * time.Second)
+			missed := statusOf(back).Counters.MissedBlocks
+			w.runFor(7 * time.Second)
+			missed = statusOf(back).Counters.MissedBlocks - missed
+			w.expect(*stalls == 0 && missed == 0, "its return made %d stalls, and it missed %d more blocks", *stalls, missed)
+			d.crowd.stopped = true
+		})
+	}
+}
+
+func TestProbationHidesNoDeath(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(slices.Concat(w.site(0), w.site(2)))
+		thaw := freeze(w.site(0))
+		w.runFor(2 * time.Second)
+		thaw()
+		w.runFor(2 * time.Second)
+		w.expect(saysSlow(w.site(0)[0]), "the site that was away is not on probation")
+		d.began = w.now
+		w.untilHealed(freeze(w.site(2)))
+		w.runFor(10 * time.Second)
+		worst := d.worstWait()
+		w.expect(worst <= 1300*time.Millisecond, "the worst wait was %s", worst)
+	})
+}
+
+// stallAtRandom keeps a share of the nodes stalled, each for a time within some bounds.
+func (w *world) stallAtRandom(share float64, least, most time.Duration) {
+	over := false
+	w.untilHealed(func() { over = true })
+	for _, n := range w.nodes {
+		var next func()
+		next = func() {
+			w.after(w.dice.span(0, time.Duration(float64(least+most)*(1-share)/share)), func() {
+				if !over {
+					thaw := freeze([]*node{n})
+					w.after(w.dice.span(least, most), func() { thaw(); next() })
+				}
+			})
+		}
+		next()
+	}
+}
+
+var calmFor = flag.Duration("calm-for", 20*time.Second, "how long the chain runs among stalls")
+
+func TestShortStallsFailNoRound(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(nil)
+		w.stallAtRandom(0.1, 100*time.Millisecond, 300*time.Millisecond)
+		d.crowd.offer(20, *calmFor)
+		w.expectNoFailedRound()
+		d.crowd.stopped = true
+	})
+}
+
+func TestAMachineThatKeepsStallingGivesUpItsTurns(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d, robbed, aside := w.beginDay(w.site(0)), w.site(0)[:1], 0
+		for range 20 {
+			thaw := freeze(robbed)
+			w.runFor(750 * time.Millisecond)
+			thaw()
+			if w.runFor(time.Second); saysSlow(robbed[0]) {
+				aside++
+			}
+		}
+		w.expect(aside >= 19, "it stood aside after %d of 20 stalls", aside)
+		d.crowd.stopped = true
+	})
+}
+
+func TestAFailoverDoesNotFeedItselfOnStarvedCores(t *testing.T) {
+	t.Parallel()
+	play(t, 3, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(w.site(0))
+		w.stallAtRandom(0.5, 100*time.Millisecond, 700*time.Millisecond)
+		w.untilHealed(w.cut(w.site(0), false, true))
+		first, failed := w.model.head().Height, d.failedRounds()
+		d.crowd.offer(20, 40*time.Second)
+		blocks, failed := uint64(w.model.head().Height-first), d.failedRounds()-failed
+		t.Logf("%d blocks and %d failed rounds", blocks, failed)
+		// Three turns in ten are the lost site's.
+		w.expect(blocks >= 20 && failed <= blocks, "%d blocks took %d failed rounds", blocks, failed)
+		d.crowd.stopped = true
+	})
+}
+
+func TestLiarsPutNobodyOnProbation(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { acrossSites(10, false)(p); p.paymentGap = time.Hour }, func(w *world) {
+		liars, victim := w.site(0), w.site(2)[0]
+		for range 100 {
+			for _, liar := range liars {
+				status := *liar.process.replica.Heart.Status()
+				status.Calls = true
+				for _, n := range w.nodesWhere(func(n *node) bool { return n != victim && n != liar }) {
+					n.process.receive(liar.id, wire.News{Status: &status}.Alone())
+				}
+				victim.process.receive(liar.id, wire.About(wire.Missed{}))
+			}
+			w.runFor(100 * time.Millisecond)
+			w.expect(!saysSlow(victim), "it gave up its turns")
+		}
+		w.expectNoFailedRound()
+	})
+}
+
+func TestBuildsWithNoPulseKeepTheirTime(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(p *plan) { acrossSites(10, false)(p); p.protocol = release.Pulses - 1 }, func(w *world) {
+		d := w.beginDay(w.site(0))
+		w.awaitTurnOf(w.site(0))
+		thaw := freeze(w.site(0))
+		w.runFor(850 * time.Millisecond)
+		thaw()
+		w.runFor(2 * time.Second)
+		w.expectNoFailedRound()
+		d.crowd.stopped = true
+	})
+}
+
+var siteValidators = flag.Int("site-validators", 40, "the size of the set that loses a site among collectors")
+
+func TestALargeSetAmongStallsLosesOnlyALostSitesTurns(t *testing.T) {
+	t.Parallel()
+	slow.NeedsFaultsTag(t)
+	play(t, 1, acrossSites(*siteValidators, false), func(w *world) {
+		w.runFor(4 * time.Second)
+		d := w.beginDay(w.site(0))
+		w.stallAtRandom(0.1, 100*time.Millisecond, 300*time.Millisecond)
+		w.runFor(*calmFor / 4)
+		t.Logf("calm: %d failed rounds, p99 %s", d.failedRounds(), d.crowd.wait(0.99, d.began, w.now-1500))
+		w.expectNoFailedRound()
+		w.awaitTurnOf(w.site(0))
+		d.began = w.now.Add(-time.Second)
+		heal := w.cut(w.site(0), false, true)
+		w.runFor(5 * time.Second)
+		heal()
+		w.runFor(5 * time.Second)
+		worst, others := d.worstWait(), slices.Concat(w.site(1), w.site(2), w.site(3))
+		t.Logf("the worst wait was %s, with %d failed rounds", worst, d.failedRounds())
+		w.expect(!slices.ContainsFunc(others, saysSlow), "a validator that was never away is on probation")
+		w.expect(worst <= 2*time.Second, "the worst wait was %s", worst)
+	})
+}

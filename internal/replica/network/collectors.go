@@ -1,0 +1,108 @@
+package network
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/gather"
+)
+
+const (
+	// gatherFor is how long into a round collectors are trusted. It leaves time to save the round without them.
+	gatherFor = 1500 * time.Millisecond
+	// gatheredRounds is more than dead proposers often use up. Collectors could make each round fail quickly.
+	gatheredRounds = 4
+	// The first blocks of a fork have a promised time, and so go straight. In a set of over mostStraight that would cost more than liars could.
+	mostStraight = 256
+	// lastWords is how long after its link has ended a dead validator's messages may still be with collectors.
+	lastWords = 500 * time.Millisecond
+)
+
+func (n *Network) newGatherer(dice *rand.Rand) *gather.Gatherer {
+	cfg := &n.cfg
+	return gather.New(gather.Config{
+		ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, From: cfg.GatherFrom, Dice: dice, Clock: cfg.Clock, Table: cfg.Table, Jobs: cfg.Jobs,
+		Set: func() *chain.Set { return cfg.Round().Set }, Status: cfg.Status, SendAll: cfg.Links.SendAll, Deliver: n.deliverCollected, Accuse: cfg.Accuse,
+		Complain: func(link chain.Key, err error) { n.Complain(n.peers[link], err) },
+	})
+}
+
+// Announce sends this node's status and votes to all, by way of collectors where there are any. hasty says that others may be waiting for it.
+func (n *Network) Announce(news wire.News, hasty bool) {
+	if n.Gatherer.InUse() {
+		n.Gatherer.Post(news, hasty, n.SendOn)
+	} else {
+		n.Broadcast(news.Alone())
+	}
+}
+
+// SendOn sends a message to the peers that take any of some tracks straight, or to all if the round is late.
+func (n *Network) SendOn(tracks wire.Tracks, m *wire.Message) {
+	n.sendWhere(m, func(p *Peer) bool { return !p.follows() && (n.late || p.Status.Spared&tracks != tracks) })
+	// A node that has collectors needs no envelope even for its own tracks, since it listens to another site too.
+	n.sendOnceSigned(n.overlay.BroadcastWhere(n.now(), m, func(key chain.Key) bool {
+		return n.late || n.peers[key] == nil || n.peers[key].Status.Spared == 0
+	}))
+}
+
+// Silent notes a link that was dropped for its silence. A validator that collectors still bring stays a peer,
+// as when two sites lose only each other. It would otherwise count as gone for a moment, and its turn be voted down.
+func (n *Network) Silent(key chain.Key) {
+	p := n.peers[key]
+	if p == nil || !p.Up || !n.wanted[key] || !n.Gatherer.InUse() || n.now().Sub(p.Heard) > 2*n.Gatherer.Heartbeat() {
+		n.Down(key)
+		return
+	}
+	n.overlay.LinkDown(n.now(), key)
+	n.Gatherer.LinkDown(key)
+	n.overlay.HeardOf(n.now(), key, 0)
+	n.up(key, true)
+}
+
+// deliverCollected also brings back a validator whose link has ended in another way.
+func (n *Network) deliverCollected(from chain.Key, m *wire.Message) {
+	p := n.Peer(from)
+	if m.Status != nil && (!p.Up || p.Indirect) && n.overlay.HeardOf(n.now(), from, lastWords) {
+		n.up(from, true)
+	}
+	if !p.Up {
+		n.cfg.Count(p, m.Votes)
+	}
+	n.cfg.Deliver(from, m)
+}
+
+// reliesOnEnvelopes reports that a stall may be their fault.
+func (n *Network) reliesOnEnvelopes() bool {
+	return !n.Gatherer.InUse() || n.late || slices.ContainsFunc(n.connected, func(p *Peer) bool { return p.Indirect && p.Status.Spared == 0 })
+}
+
+// Sites returns how many peers take a track straight, on average, or 0 if there are no collectors to rely on.
+func (n *Network) Sites() int {
+	if !n.Gatherer.InUse() || n.late {
+		return 0
+	}
+	straight := 0
+	for _, p := range n.connected {
+		if !p.Indirect && !p.follows() {
+			straight += bits.OnesCount16(uint16(^p.Status.Spared))
+		}
+	}
+	return max((straight+wire.TrackCount/2)/wire.TrackCount, 1)
+}
+
+func (n *Network) stepGatherer() {
+	round := n.cfg.Round()
+	was := n.late && round.Height == n.lateAt
+	opens := round.OpensFork && round.Set.Len() <= mostStraight
+	n.late = was || (n.Gatherer.InUse() && (opens || round.Number >= gatheredRounds || n.cfg.Clock.Reached(round.Began.Add(gatherFor))))
+	n.lateAt = round.Height
+	n.Gatherer.Step(n.member && n.inMesh && n.cfg.Allows(release.Tracks), n.late)
+	if n.late && !was {
+		n.cfg.Resend()
+	}
+}

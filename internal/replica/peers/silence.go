@@ -1,0 +1,139 @@
+package peers
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/patience"
+)
+
+const (
+	// Pulse is the longest that a validator says nothing while a block is due. pulseGap lengthens it in a large set.
+	Pulse, pulseGap = 200 * time.Millisecond, time.Millisecond
+	// stallMargin covers a machine that stalls for 300 ms, and a word that comes by a slower way than the last.
+	stallMargin = 400 * time.Millisecond
+	// silentAfter is one missed heartbeat of a node that keeps no pulse.
+	silentAfter = 1500 * time.Millisecond
+	// A node that has not listened for stalledAfter was resting or stalled, and that time counts against nobody.
+	listenEvery, stalledAfter = 50 * time.Millisecond, 200 * time.Millisecond
+	// falseAlarmsKept is how long a validator gets extra time after one.
+	falseAlarmsKept = 30 * time.Second
+)
+
+// listening is what a node keeps to tell which validators have missed their pulse.
+type listening struct {
+	// It has listened without a break from since until last.
+	since, last chain.Time
+	// alone says that it heard nothing then from a quorum, for as long as one of them would be waited for.
+	alone bool
+	// returned were missed, and have just been heard again.
+	returned []chain.Key
+}
+
+// silence is one peer's record.
+type silence struct {
+	wait patience.Wait
+	// missedAt is when it was found silent, or 0 if it has been heard since. It may count as silent until heldUntil even so.
+	missedAt, heldUntil chain.Time
+}
+
+func newSilence() silence {
+	return silence{wait: patience.Wait{Least: Pulse, Margin: stallMargin, Most: silentAfter, Memory: int(falseAlarmsKept / listenEvery)}}
+}
+
+// Pulse returns that of a set's validators.
+func (t *Table) Pulse(set *chain.Set) time.Duration { return t.Paced(set, Pulse, pulseGap) }
+
+// Listen is for every step in which a set's validators owe a pulse. Each is measured against the time within which most
+// of the stake has been heard. Liars can't lengthen that, and it grows by itself if this node or the whole network is slow.
+func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
+	l, now, before := &t.listening, t.clock.Now(), t.listening.last
+	if !t.clock.Every(&l.last, listenEvery) {
+		return
+	}
+	// Those who have gone on to another fork may have left the set, and then keep no pulse.
+	leftBehind := t.IncludeHonest(func(p *Peer) bool { return p.Status.Fork > fork })
+	if now.Sub(before) > stalledAfter || t.Remote(set) || leftBehind {
+		l.since = now
+	}
+	age := func(heard chain.Time) time.Duration { return now.Sub(max(heard, l.since)) }
+	usual, pulse := age(t.heardSince(set, isMostOf(set))), t.Pulse(set)
+	l.alone = age(t.heardSince(set, func(heard chain.Stake) bool { return !set.IsQuorum(set.Total() - heard) })) >= pulse+stallMargin
+	for _, v := range set.Members() {
+		p := t.byKey[v.Key]
+		if p == nil || !p.Up || p.Indirect {
+			continue
+		}
+		s := &p.silence
+		if p.Status.Slow && s.wait.Limit() > pulse+stallMargin && t.Excused(set, v.Key) {
+			s.wait.ForgetAlarms() // they were not false, since the others missed it too
+		}
+		s.wait.Least = pulse
+		if s.missedAt == 0 && age(p.Heard) >= max(s.wait.Limit(), usual+pulse) {
+			s.missedAt = now
+		}
+		s.wait.Observe(usual)
+	}
+}
+
+// heardSince returns the latest time since which enough stake has been heard.
+func (t *Table) heardSince(set *chain.Set, enough func(chain.Stake) bool) chain.Time {
+	return chain.Time(set.Reached(enough, func(i int) uint64 {
+		key := set.At(i).Key
+		if key == t.self {
+			return uint64(t.clock.Now())
+		}
+		if p := t.byKey[key]; p != nil {
+			return uint64(p.Heard)
+		}
+		return 0
+	}))
+}
+
+func isMostOf(set *chain.Set) func(chain.Stake) bool {
+	return func(stake chain.Stake) bool { return stake > set.Total()/2 }
+}
+
+// hear notes a sign of life. A validator that was only a little late gets longer next time, in case the fault was on the way.
+// One that was long away stays silent here until it can have been told so, and have answered.
+func (t *Table) hear(p *Peer) {
+	s, now := &p.silence, t.clock.Now()
+	if s.missedAt != 0 {
+		t.listening.returned = append(t.listening.returned, p.Key)
+		if now.Sub(s.missedAt) < stallMargin {
+			s.wait.BackOff()
+		} else {
+			s.heldUntil = now.Add(s.wait.Limit())
+		}
+	}
+	p.Heard, s.missedAt = now, 0
+}
+
+// Alone reports that a whole quorum has just missed its pulse, so that the chain could be going on without this node.
+func (t *Table) Alone() bool {
+	return t.listening.alone && t.clock.Now().Sub(t.listening.last) <= stalledAfter
+}
+
+// MissedPulse reports that a validator has, and has not been heard since.
+func (t *Table) MissedPulse(key chain.Key) bool {
+	p := t.byKey[key]
+	return p != nil && p.silence.missedAt != 0
+}
+
+// TakeReturned returns the validators to tell that they were missed.
+func (t *Table) TakeReturned() (keys []chain.Key) {
+	keys, t.listening.returned = t.listening.returned, nil
+	return keys
+}
+
+// Unheard reports that a validator has missed its pulse or a heartbeat, though the fault may be with this node.
+func (t *Table) Unheard(key chain.Key) bool {
+	switch p := t.byKey[key]; {
+	case p == nil || key == t.self:
+		return key != t.self
+	case p.Indirect:
+		return false
+	default:
+		return p.silence.missedAt != 0 || t.clock.Reached(p.Heard.Add(silentAfter))
+	}
+}

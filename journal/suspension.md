@@ -1,0 +1,47 @@
+# Suspension: a chain that outlives dead stake
+
+## The problem
+
+Dead validators kept their seats, so the third death of seven stopped the chain. A loss of over a third waited for an operator to remove each key, and then for up to two epochs more. [docs/suspension.md](../docs/suspension.md) has the rules that came of this.
+
+## Options for the set
+
+An attacker can choose who is suspended, by cutting validators off from the anchor. So no delay or rate makes an unsafe rule safe. A search tried each rule on every small set, with every list and every group of liars. `TestAnyTwoQuorumsShareAThirdWhoeverIsSuspended` runs it on the real code, and must find a flaw in three weaker rules.
+
+| Rule | Liars under a third can | Goes on with, of 150 lost |
+|---|---|---|
+| Nobody is suspended | Nothing | 49 |
+| Unseat the silent | Make a quorum | 149 |
+| Unseat up to half | Commit two blocks at a height | 99 |
+| A keyless quarter, with "a third" counted of the new total | Pass for a third | 99 |
+| **A keyless quarter** | **Nothing** | **99** |
+
+The keyless member is a real row of the set, sorted in by its stake. A field beside the rows would have spared the nodes a few special cases. But released wallets rebuild a set from its rows, and would have refused every certificate five minutes after any validator died. For the same reason `/v1/validators` lists it.
+
+## What a review of the first design found
+
+| Story | Rule |
+|---|---|
+| Half is suspended. The other half loses the anchor, which still runs, and goes on with a restored copy. The first half returns to the old anchor, which rescues the chain with it. Two histories are final, with no liar. | Witnesses |
+| A tenth is suspended, and liars with 30% poll but don't vote. The tenth returns rebooted, and on a halted chain is never able to vote. The chain halts for good, where it would have gone on without suspension. | A stall takes back every suspended key that polls. |
+| A hang-up zeroed the time of a key's last poll, so a proxy's restart would have looked like a long silence. | Attendance keeps its own times, and counts only while the leader listens. |
+| A poll bears no date, so a replay keeps a dead key alive. | A poll counts only if it lacks no entry older than a minute. On a halted chain that bounds a replay by an epoch. |
+| A restore stops between the list and the reset. | They are two commands, and each is decided from the log's state. |
+| "Two-thirds of the stake is shared" no longer showed that an old set's liars were no quorum. | The shares are of the whole stake, and the bar is the old set's quorum. |
+
+## Wrong guesses
+
+- **That witnesses need only be heard before the rescue.** A poll counts for 10 s. In that time its node can answer another anchor's roll call, so the two-history story still worked with no liar. The rule that holds has no timing in it: witnesses must have *saved* the rescue before its fork has a final block. `TestARescueIsFinalOnlyOnceWitnessesHaveSavedIt`
+- **That a cap on the list was needed as well.** A cap of three-fifths leaves a thirtieth in common between a rescue and a roll call of the whole set, but nothing if the old set had suspensions too. Asking that thirtieth of the witnesses covers both, and one by one the list can still grow to two-thirds. A twelfth would have outlived 58% and not two of the reference's large sites. A thirtieth outlives 95 of 150 at once.
+- **That a key's time of being unable could run on through its suspension.** A key that a stall had taken back was listed again 30 s later, before it could recover. Its time now starts when it comes off the list.
+
+## Measured
+
+From the loss to the next final payment:
+
+| Set-up | Seconds |
+|---|---|
+| `scenarios/half-lost.toml`: three of six validators and the anchor's leader freeze. One run, on a busy machine. | 25.7 |
+| The simulator: each pair of four sites among ten validators, with two of five members and the leader among them. Twelve runs, in virtual time. | 27.2 to 28.0 |
+
+Of those seconds, 20 are the wait that tells an outage from a restart, and 4.5 are the new fork's wait for reports that the lost half never sends. An election of the anchor's leader adds its own time, since a new leader starts its count afresh.
