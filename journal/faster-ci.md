@@ -55,3 +55,11 @@ With fast blocks, three scenarios failed beside the other lanes on a machine who
 The wrong guess was that the test of 1,000 validators had one hot spot. Past those two, its profile is flat: a dozen looks at every peer in each step, none over a tenth.
 
 Idle priority holds only among the processes of one login, if the kernel groups them so. Beside other work the scenarios therefore still starve, and `burst` and `payout-workers` failed so once.
+
+## A host that shares its cores
+
+The layout above failed on a machine that shares its host. Two scenarios starved, the race detector's pass failed in a test that the log did not keep, and the emulated tests failed, probably at Go's default limit of ten minutes: the ledger's had taken 552 s in another run.
+
+The wrong guess was that idle priority makes work harmless. With every core busy, the host took 28 to 51% of the machine's time, and it takes that from a test with deadlines as from any other. So the work with no deadline now runs first and alone, then the tests with real timers, which use about half of the cores, and then the scenarios. A run is longer. Every step has a limit of its own, and the verdict repeats each failure's first lines.
+
+To find the tests that fail by chance, the suite was also run under a wrapper that stops each test's processes about once a second, for 20 to 250 ms and now and then for a second.

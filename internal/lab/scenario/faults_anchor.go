@@ -65,14 +65,22 @@ func (r *run) register(ctx context.Context, step *Step) (err error) {
 	return err
 }
 
-// flood registers new keys that have the least stake and no node, all in one epoch.
-func (r *run) flood(ctx context.Context, step *Step) error {
-	registrations := make([]chain.Registration, step.Count)
-	for i := range registrations {
-		registrations[i].Stake = 1
-		registrations[i].Sign(r.chainID, keys.Generate())
+// signFloods makes each flood's new keys, which have the least stake and no node. That would take part of an epoch.
+func (r *run) signFloods() {
+	for i := range r.Steps {
+		if step := &r.Steps[i]; step.Do == "flood" {
+			step.flood = make([]chain.Registration, step.Count)
+			for j := range step.flood {
+				step.flood[j].Stake = 1
+				step.flood[j].Sign(r.chainID, keys.Generate())
+			}
+		}
 	}
-	firstDue, err := r.post(ctx, registrations)
+}
+
+// flood posts its registrations, all in one epoch.
+func (r *run) flood(ctx context.Context, step *Step) error {
+	firstDue, err := r.post(ctx, step.flood)
 	if err == nil && firstDue != r.dueEpoch {
 		err = fmt.Errorf("it ran over the end of an epoch; start it at = %q", atEpoch)
 	}

@@ -200,6 +200,7 @@ func (r *run) prepare(dir string) error {
 		Env: []string{fmt.Sprintf("GOMAXPROCS=%d", r.Cluster.Cores)},
 	}
 	r.cluster.Disks = r.disks()
+	r.signFloods()
 	return r.declareSigners()
 }
 

@@ -44,6 +44,8 @@ type Step struct {
 	From Nodes `toml:"from"`
 	// WholeSite adds every machine that shares a site with Nodes or Members.
 	WholeSite bool `toml:"whole_site"`
+
+	flood []chain.Registration
 }
 
 // An action is a value of the key "do", with the other keys that it needs and allows. It needs one of "a|b".
