@@ -40,6 +40,19 @@ type comingTurn struct {
 	// mark is that of the last thing that the turn was told, and count how many it has been.
 	mark  uint64
 	count int
+	// withheld is what the mark may have passed over.
+	withheld withheld
+}
+
+// withheld are the kinds of payment that a turn is not offered for now.
+type withheld struct{ forOwners, nonces bool }
+
+// withhold has the turn told everything again if it may now have what it was denied.
+func (t *comingTurn) withhold(now withheld) {
+	if (t.withheld.forOwners && !now.forOwners) || (t.withheld.nonces && !now.nonces) {
+		t.mark = 0
+	}
+	t.withheld = now
 }
 
 // within returns the turns whose batch is due within lead. The next height's proposer can't wait to hear what this one's took.

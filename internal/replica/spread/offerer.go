@@ -43,6 +43,7 @@ func (o *Offerer) Next(round Round) SendJob {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}
 	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool {
+		t.withhold(withheld{forOwners: busy, nonces: onlyOrders})
 		room, _ := o.roomIn(t)
 		return t.mark >= newest || room <= 0 || o.isFetching(t.proposer, round.After)
 	})

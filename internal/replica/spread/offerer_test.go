@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -68,5 +69,32 @@ func TestAChainBehindAGapLeavesATurnRoomForLaterPayments(t *testing.T) {
 	r.submit(t, pay(1, 1+uint64(most)), pay(2, 0))
 	if later := offered(); first != most || later != 1 {
 		t.Errorf("the turn was offered %d, and then %d", first, later)
+	}
+}
+
+type noOwners struct{ pool.Owners }
+
+func (noOwners) Hand(*chain.Payment, chain.Key, int) (pool.Owner, bool) { return pool.Owner{}, false }
+func (noOwners) Batch() int                                             { return maxBatch }
+
+func TestATurnIsOfferedWhatABusyChainKeptFromItOnceThatIsQuiet(t *testing.T) {
+	r := newEqualRig()
+	offered := func() (count int) {
+		r.Wait(100 * time.Millisecond)
+		if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour)}); job != nil {
+			for _, send := range job()().ToEach {
+				count += len(send.Message.Payments) / chain.PaymentSize
+			}
+		}
+		return count
+	}
+	r.submit(t, pay(1, 0))
+	r.Runs.traffic.busy = true
+	r.cfg.Pool.HandOver(r.Clock.Now(), pool.ToOwners, maxBatch, noOwners{}) // so it is offered even now
+	r.submit(t, pay(2, 0))
+	whileBusy := offered()
+	r.Runs.traffic.busy = false
+	if onceQuiet, later := offered(), offered(); whileBusy != 1 || onceQuiet != 2 || later != 0 {
+		t.Errorf("the turn was offered %d while the chain was busy, then %d, and then %d", whileBusy, onceQuiet, later)
 	}
 }
