@@ -48,3 +48,18 @@ The bit is set only once the lease has changed hands, so that two signers with o
 The simulator found two nodes taking over in turns for good. A holder counted as unwell until it was ready, which with a lagging anchor took longer than the 5 s that it had. Now only one that is cut off, far behind or loading does.
 
 Dropping the wait moved one seed of the power cut's script onto an older fault. A node that had a roll call's outcome from a peer did not acknowledge its saved notice again until its own poll came back, 4 s later. Another seed then showed that a notice from before the cut was never pushed, so nodes that lacked it waited as long. Both are mended.
+
+## A roll call after a takeover
+
+The rule on acknowledgements above could hold a roll call up for ever, in about one seed of 300 with `-signers -group`. The standby had taken over from a signer that did not know what the key had acknowledged, or it lagged. It could learn no more, since an anchor serves nothing during a roll call, and the node that knew only stood by.
+
+| Option | Outcome |
+|---|---|
+| The signer saves the holdings | Not built. It puts a sync on the way to every `final`, and helps neither a wiped signer nor a standby that lags. |
+| The displaced node tells the signer what it holds | Not built. It turns unknown holdings into known ones, which a standby that lags still can't reach. |
+| The displaced node tells the signer that the anchor has taken its answer | Not built. The anchor's reply has no signature, so a false proxy could have the key counted too early. |
+| The answer names the other node, and the anchor counts it once that one has answered under its own key | Chosen. The anchor then has all that either node holds, whatever the signer has forgotten. |
+
+A standby therefore always polls the anchor. The signer names a partner only if it allows exactly two nodes. A partner that has lost its data, or that replaces the node which acknowledged, counts as a lost disk, as a single node's would.
+
+With that, a takeover can no longer make a roll call wait for more than it did. So a standby also takes over during one, once the holder has been silent for 5 s. That ends the second halt, in which both nodes stood by, and spares the operator when the active node is dead.

@@ -85,7 +85,7 @@ func (c *signerRun) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	cfg := signerlink.ServerConfig{Key: s.Key, ChainID: s.Genesis.ChainID(), Allows: s.Allows, Log: log}
+	cfg := signerlink.ServerConfig{Key: s.Key, ChainID: s.Genesis.ChainID(), Allows: s.Allows, PartnerOf: s.PartnerOf, Log: log}
 	cfg.Standbys, cfg.WantsHandover, cfg.HandedOver = s.Config.Standby, s.WantsHandover, s.EndHandover
 	if cfg.Dir, cfg.Memory, err = s.OpenRecord(); err != nil {
 		return err

@@ -145,7 +145,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Poll.Config = poll.Config{
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Sources: r.sources, BlockLog: r.blockLog, Freshness: r.freshness,
-		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay, Acknowledge: r.acknowledge,
+		Tree: r.Tree, Signing: r.signing, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay, Paired: cfg.StandsByFor != chain.Key{}, Acknowledge: r.acknowledge,
 	}
 	r.Report.Config = status.Config{
 		Basis: r.basis, Pool: cfg.Pool, BlockLog: r.blockLog, Signing: r.signing, Start: r.start,

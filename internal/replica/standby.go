@@ -22,11 +22,12 @@ func (k *key) AfterSigning(done func())                                { k.get()
 
 // Standing returns what a standby tells its signer, or nil while it has no chain to take over with.
 func (r *Replica) Standing() *signer.Standby {
-	if !r.blockLog.IsOpen() || !r.freshness.Fresh() {
+	called := r.feed.IsAnswering()
+	if !r.blockLog.IsOpen() || (!r.freshness.Fresh() && !called) {
 		return nil
 	}
 	state := r.Ready.State()
-	return &signer.Standby{Current: state.Ready && !state.CutOff}
+	return &signer.Standby{Current: state.Ready && !state.CutOff, Called: called}
 }
 
 // Well reports that the node is in touch with the chain, and not far behind it. One that only waits for

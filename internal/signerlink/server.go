@@ -34,7 +34,9 @@ type ServerConfig struct {
 	HandedOver    func() error
 	// Allows is asked at every call, so that a node is shut out at once.
 	Allows func(node chain.Key) bool
-	Log    *slog.Logger
+	// PartnerOf is as signer.Grant's Partner.
+	PartnerOf func(node chain.Key) chain.Key
+	Log       *slog.Logger
 }
 
 type server struct {
@@ -146,6 +148,9 @@ func (s *server) lease(now chain.Time, node chain.Key, a signer.Application) (an
 		return nil, err
 	}
 	s.Log.Info("granted the lease", "node", node, "takeover", a.Standby != nil, "record_trusted", !grant.Record.Recovering, "last_signed", grant.Record.Last.Position)
+	if s.Standbys {
+		grant.Partner = s.PartnerOf(node)
+	}
 	if s.keeper.HandOver {
 		err = s.HandedOver()
 	}

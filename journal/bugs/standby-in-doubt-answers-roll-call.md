@@ -8,6 +8,6 @@
 
 **Fix.** Every takeover from another node inherits. Where the signer is in doubt, it assumes the worst, as it does after its own restart.
 
-**Cost.** Such a standby counts in no roll call until a later block is final.
+**Cost.** Such a standby counts in no roll call until a later block is final, or until the other node has answered too.
 
 **Test.** `TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged/in_doubt`.

@@ -19,6 +19,8 @@ type RollCall struct {
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
 	agree  map[chain.Key]bool
 	differ map[chain.Key]Dissent
+	// partners holds the validators whose answers count once another node of theirs has answered too.
+	partners map[chain.Key]chain.Key
 	// newest is the highest proof that anyone has shown.
 	newest *anchor.Entry
 	// lost is the highest of a history that no other restore began, and signers is its block's set.
@@ -53,7 +55,7 @@ func (s Sets) overAThird(has func(chain.Key) bool) bool {
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
 // too, since its empty log may be a copy from before the first start.
 func NewRollCall(a *Authority, now chain.Time) *RollCall {
-	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]Dissent{}}
+	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]Dissent{}, partners: map[chain.Key]chain.Key{}}
 }
 
 // Recall has the roll call also wait for the set of the newest reset that the log has lost, until it has that back.
@@ -140,8 +142,29 @@ func (c *RollCall) Lacks() bool {
 // Agrees notes a validator that holds nothing that the anchor lacks.
 func (c *RollCall) Agrees(validator chain.Key) { c.agree[validator] = true }
 
+// AgreesWith is Agrees for a validator that has taken over from another node. One that names itself never counts.
+func (c *RollCall) AgreesWith(validator, partner chain.Key) { c.partners[validator] = partner }
+
+// Covers notes a reader whose holdings the anchor has, which completes the answer of a validator that has named it.
+func (c *RollCall) Covers(reader chain.Key) {
+	for validator, partner := range c.partners {
+		if partner == reader {
+			c.Agrees(validator)
+		}
+	}
+}
+
+// AwaitsPartner reports that AgreesWith has noted a key.
+func (c *RollCall) AwaitsPartner(key chain.Key) bool {
+	_, awaits := c.partners[key]
+	return awaits
+}
+
 // HoldsMore takes back any answer of a validator, since its log is now the longer.
-func (c *RollCall) HoldsMore(validator chain.Key) { delete(c.agree, validator) }
+func (c *RollCall) HoldsMore(validator chain.Key) {
+	delete(c.agree, validator)
+	delete(c.partners, validator)
+}
 
 // HasAgreed reports whether Agrees has noted a key.
 func (c *RollCall) HasAgreed(key chain.Key) bool { return c.agree[key] }

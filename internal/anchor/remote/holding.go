@@ -31,6 +31,8 @@ type Holding struct {
 	Able bool
 	// Roll names the roll call that it answers, so that it can't be replayed at a later one.
 	Roll chain.Hash
+	// Partner is another node that may have acknowledged more under the reader's key. The answer counts only together with that one's.
+	Partner chain.Key
 	// Build is what it runs.
 	Build     release.Build
 	Signature chain.Signature
@@ -64,11 +66,17 @@ func (h Holding) Statement(chainID chain.Hash) statement.Statement {
 	if h.Kept > 0 {
 		said = statement.Of("kestrel/kept/v1", []chain.Hash{said.Digest()}, uint64(h.Kept))
 	}
+	if h.HasPartner() {
+		said = statement.Of("kestrel/partner/v1", []chain.Hash{said.Digest(), chain.Hash(h.Partner)})
+	}
 	if h.Build != (release.Build{}) {
 		return statement.Of("kestrel/build/v1", []chain.Hash{said.Digest(), sha256.Sum256([]byte(h.Build.Release))}, uint64(h.Build.Protocol))
 	}
 	return said
 }
+
+// HasPartner reports that it answers no roll call by itself.
+func (h Holding) HasPartner() bool { return h.Partner != chain.Key{} }
 
 func (h Holding) able() uint64 {
 	if h.Able {
@@ -81,8 +89,12 @@ func (h Holding) able() uint64 {
 func (h Holding) Path() string { return "/v1/log" + h.query() }
 
 func (h Holding) query() string {
-	return fmt.Sprintf("?from=%d&after=%s&saved=%d&noted=%d&kept=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
+	query := fmt.Sprintf("?from=%d&after=%s&saved=%d&noted=%d&kept=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
 		h.Len, h.Hash, h.Saved, h.Noted, h.Kept, h.able(), h.Reader, h.Roll, url.QueryEscape(h.Build.Release), h.Build.Protocol, h.Signature)
+	if h.HasPartner() {
+		query += "&partner=" + h.Partner.String()
+	}
+	return query
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.

@@ -55,6 +55,7 @@ func readHolding(q *query) (h remote.Holding) {
 	q.hex("after", &h.Hash)
 	q.hex("reader", &h.Reader)
 	q.hex("roll", &h.Roll)
+	q.hex("partner", &h.Partner)
 	q.hex("signature", &h.Signature)
 	return h
 }

@@ -204,7 +204,7 @@ func (h *handing) diverged(cause error, l latecomer) (*command, step) {
 		return h.refuse(api.Refuse(api.CodeOtherHistory, "%v", cause))
 	}
 	if h.from.Roll == h.state.Roll && call.IsValidator(reader) && !h.owesCommit(l) {
-		call.Agrees(reader)
+		call.count(&h.from)
 	}
 	answer := h.answer()
 	answer.Roll = new(h.state.Roll)

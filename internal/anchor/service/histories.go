@@ -17,7 +17,7 @@ type history struct {
 
 func (s *Service) hasShown(key chain.Key) bool {
 	_, shown := s.turn.call.shown[key]
-	return shown || s.turn.call.HasAgreed(key)
+	return shown || s.turn.call.HasAgreed(key) || s.turn.call.AwaitsPartner(key)
 }
 
 // hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum. One of a set

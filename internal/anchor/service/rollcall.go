@@ -171,8 +171,20 @@ func (s *Service) answerRoll(h *remote.Holding) error {
 	if call.LacksWord(SavedBy(h)) {
 		return api.Refuse(api.CodeAheadOfLog, "the anchor lacks the reader's notice or commit of block %d", max(h.Noted, h.Kept))
 	}
-	if call.IsValidator(h.Reader) {
-		call.Agrees(h.Reader)
-	}
+	call.count(h)
 	return nil
+}
+
+// count takes the answer of a reader that has nothing more to hand back.
+func (c *call) count(h *remote.Holding) {
+	if !h.HasPartner() {
+		c.Covers(h.Reader)
+	}
+	switch {
+	case !c.IsValidator(h.Reader):
+	case h.HasPartner():
+		c.AgreesWith(h.Reader, h.Partner)
+	default:
+		c.Agrees(h.Reader)
+	}
 }

@@ -35,7 +35,8 @@ type node struct {
 	// signer is nil if the node has its key. applications counts its failed starts, for want of the lease.
 	signer       *signerMachine
 	applications int
-	// ownKey is nil unless the node shares its signer with another.
+	// These are nil unless the node shares its signer with another.
+	partner      *node
 	ownKey       chain.Signer
 	receiptIndex disk.Dir
 	backup       *backup

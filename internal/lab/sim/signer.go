@@ -91,6 +91,9 @@ func (s *signerMachine) call(do func() error) (err error) {
 
 func (c nodesCalls) Lease(a signer.Application) (grant signer.Grant, err error) {
 	err = c.call(func(k *signer.Keeper) (err error) { grant, err = k.Lease(c.n.w.now, a); return err })
+	if partner := c.from.partner; partner != nil {
+		grant.Partner = partner.ownKey.Public()
+	}
 	return grant, err
 }
 

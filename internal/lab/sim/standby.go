@@ -17,6 +17,7 @@ func (w *world) giveStandbys() {
 			continue
 		}
 		active.signer.standbys, standby.signer = true, active.signer
+		active.partner, standby.partner = standby, active
 		active.ownKey, standby.ownKey = w.newKey(), standby.key
 		w.byKey[active.ownKey.Public()] = []*node{active}
 	}

@@ -1,33 +1,99 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/base/disk"
 )
 
+func (g *anchorGroup) restartAll() {
+	g.cutPower()
+	g.each((*anchorMember).start)
+}
+
 // The first node comes back with all that its key has acknowledged, but only stands by.
-func TestOpenARollCallWaitsForEverAfterATakeover(t *testing.T) {
+func TestARollCallAfterATakeoverEndsOnceBothNodesHaveAnswered(t *testing.T) {
 	t.Parallel()
-	shape := func(p *plan) { withStandby(4)(p); p.anchors, p.anchorLatency = 3, 10*time.Millisecond }
-	openbug.Expect(t, firstMiss(t, 3, "", shape, func(w *world) error {
-		w.demandWholeGroup()
+	for name, c := range map[string]struct {
+		lag    time.Duration
+		relay  bool
+		strike func(*signerMachine)
+	}{
+		"the signer restarted":   {relay: true, strike: (*signerMachine).kill},
+		"the signer was wiped":   {relay: true, strike: func(s *signerMachine) { s.become(image{nil, disk.NewMemory(), disk.NewMemory()}) }},
+		"the standby was behind": {lag: 4 * time.Second, strike: func(*signerMachine) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playWithGroup(t, 3, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = c.relay, 0 }, func(w *world, g *anchorGroup) {
+				active, standby := w.pairOfFirst()
+				standby.lag = c.lag
+				w.nodes[3].kill()
+				w.commitBlocks(3)
+				active.cutPower()
+				c.strike(active.signer)
+				w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
+				g.restartAll()
+				standby.lag = 0
+				w.runFor(10 * time.Second)
+				w.expect(!g.signs(), "the roll call ended without the first node")
+				active.start()
+				w.within(commitLimit, "the anchor signs", g.signs)
+			})
+		})
+	}
+}
+
+// Of all that answer the restored anchor, only the node that stands by has the last final blocks.
+func TestANodeThatStandsByHandsBackWhatItsKeyAcknowledged(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 3, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = false, 0 }, func(w *world, g *anchorGroup) {
 		active, standby := w.pairOfFirst()
 		w.nodes[3].kill()
-		w.commitBlocks(3)
+		standby.lag = 4 * time.Second
+		w.untilHealed(w.cut([]*node{standby}, false, true))
+		w.finalizeBlock()
+		w.finalizeBlock()
+		saved := active.process.replica.Poll.Copy.Saved()
 		active.cutPower()
-		active.signer.kill()
 		w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
-		w.group.cutPower()
-		for _, m := range w.group.members {
-			m.start()
-		}
+		final := w.model.checkpoint()
+		w.nodes[1].kill()
+		w.nodes[2].replaceDisks(disk.NewMemory(), nil)
+		g.checks.mayCall, g.checks.mayLoseFrom = true, saved
+		g.each(func(m *anchorMember) { m.putBack(emptyDisks()) })
+		g.each((*anchorMember).start)
+		standby.lag = 0
+		each(w.nodes[2:4], (*node).start)
+		w.runFor(20 * time.Second)
+		w.expect(!g.signs(), "the roll call ended without the first node")
 		active.start()
-		if w.runUntil(time.Minute, w.group.signs); !w.group.signs() {
-			return errors.New("the anchor signs nothing, though three of four validators are up with all their disks")
-		}
-		return nil
-	}))
+		w.within(commitLimit, "the anchor signs", g.signs)
+		w.within(commitLimit, "the last final block is back", func() bool { return g.leader().life.View().Log().Checkpoint().Height >= final.Height })
+	})
+}
+
+func TestAStandbyTakesOverForARollCallThatNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(active, standby *node){
+		"the active node is dead": func(active, _ *node) { active.cutPower() },
+		"both nodes stand by": func(active, standby *node) {
+			active.replaceDisks(active.data.Clone(), disk.NewMemory())
+			standby.kill()
+			active.start()
+			standby.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playWithGroup(t, 3, 3, withStandby(4), func(w *world, g *anchorGroup) {
+				active, standby := w.pairOfFirst()
+				w.nodes[3].kill()
+				w.commitBlocks(2)
+				strike(active, standby)
+				g.restartAll()
+				w.within(15*time.Second, "the anchor signs", g.signs)
+				w.commitBlocks(3)
+			})
+		})
+	}
 }

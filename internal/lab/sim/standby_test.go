@@ -182,12 +182,6 @@ func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 4, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = false, 0 }, func(w *world, g *anchorGroup) {
-				restartAnchor := func() {
-					g.cutPower()
-					for _, m := range g.members {
-						m.start()
-					}
-				}
 				active, standby := w.pairOfFirst()
 				if c.lags {
 					standby.lag = 4 * time.Second
@@ -202,7 +196,7 @@ func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testi
 					active.signer.cutPower()
 				}
 				w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
-				restartAnchor()
+				g.restartAll()
 				w.runFor(20 * time.Second)
 				w.expect(g.signs() == (!c.lags && !c.signerRestarts), "the anchor signs: %t", g.signs())
 				standby.lag = 0
@@ -211,7 +205,7 @@ func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testi
 				w.commitBlocks(8)
 
 				w.nodes[3].kill()
-				restartAnchor()
+				g.restartAll()
 				w.within(commitLimit, "the next one counts it", g.signs)
 			})
 		})
@@ -225,12 +219,10 @@ func TestAStandbyLeavesTheLeaseAloneWhileTheAnchorIsDown(t *testing.T) {
 		w.nodes[3].kill()
 		active.cutPower()
 		g.cutPower()
-		w.runFor(5 * time.Second)
-		for _, m := range g.members {
-			m.start()
-		}
-		w.runFor(10 * time.Second)
+		w.runFor(15 * time.Second)
 		active.start()
+		w.runFor(time.Second)
+		g.each((*anchorMember).start)
 		w.within(commitLimit, "the first node answers the roll call", g.signs)
 		w.commitBlocks(3)
 		w.expect(standby.standsBy() && w.model.fork() == 0, "it took over, or there was a reset")

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -137,6 +138,16 @@ func (s *Signer) allowance(node chain.Key) string {
 func (s *Signer) Allows(node chain.Key) bool {
 	_, err := os.Lstat(s.allowance(node))
 	return err == nil
+}
+
+// PartnerOf returns the only other node that may use the signer, or zero if there are more or none.
+func (s *Signer) PartnerOf(node chain.Key) (partner chain.Key) {
+	allowed, err := os.ReadDir(s.Path(allowedDir))
+	others := slices.DeleteFunc(allowed, func(file os.DirEntry) bool { return file.Name() == node.String() })
+	if err != nil || len(others) != 1 || partner.UnmarshalText([]byte(others[0].Name())) != nil {
+		return chain.Key{}
+	}
+	return partner
 }
 
 // Allow lets a node use the signer.

@@ -24,6 +24,7 @@ type Lease struct {
 	mu      sync.Mutex
 	known   Digests
 	granted bool
+	partner chain.Key
 	// shared is the most entries that the signer has been told of.
 	shared uint64
 	// failure is that of the last call. ErrStale stays, since all that the node has decided since rests on a wrong record.
@@ -49,7 +50,7 @@ func (l *Lease) Apply(nonce chain.Hash, standby *Standby) (granted bool, err err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.failure, l.granted = failure, failure == nil && err == nil
+	l.failure, l.granted, l.partner = failure, failure == nil && err == nil, grant.Partner
 	l.known.Confirmed, l.known.Sent = grant.Record.Digest, grant.Record.Digest
 	return l.granted, err
 }

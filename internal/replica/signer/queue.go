@@ -115,6 +115,16 @@ func (q *Queue) MayAcknowledge() uint64 {
 	return l.shared
 }
 
+// Partner is as in Grant.
+func (q *Queue) Partner() (partner chain.Key) {
+	if l := q.Lease; l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		partner = l.partner
+	}
+	return partner
+}
+
 // Down reports that the node has a signer, and that the last call to it failed.
 func (q *Queue) Down() bool { return q.Lease != nil && q.Lease.Failure() != nil }
 

@@ -71,6 +71,8 @@ type Grant struct {
 	Record Record
 	// Quorum is the last that a write brought. Only a standby gets it.
 	Quorum []byte
+	// Partner is the only other node that may use the signer, or zero if there are more or none.
+	Partner chain.Key
 }
 
 // agree reports that two copies are at most one write apart, as a crash can leave them.

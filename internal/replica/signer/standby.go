@@ -23,8 +23,10 @@ const mendsWithin = 5 * time.Second
 type Standby struct {
 	// Current says that it hears a quorum.
 	Current bool
-	// AnchorSigns says that it has just asked. Without the anchor it could not vote, and might hold up a roll call.
+	// AnchorSigns says that it has just asked. Without the anchor it could not vote.
 	AnchorSigns bool
+	// Called says that the anchor holds a roll call, which only the lease's holder can answer for the key.
+	Called bool
 }
 
 // turns decide only who waits for the lease. No signature is safe because of them.
@@ -46,7 +48,7 @@ func (k *Keeper) admit(now chain.Time, a Application) error {
 		return ErrHeld
 	case !k.isDue(now, standby):
 		return ErrStandBy
-	case !standby.AnchorSigns:
+	case !standby.AnchorSigns && (!standby.Called || now.Sub(k.heard) < mendsWithin):
 		return ErrDue
 	}
 	return nil

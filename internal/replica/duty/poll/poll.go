@@ -2,7 +2,10 @@
 package poll
 
 import (
+	"cmp"
+
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -10,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/permit"
 	"harbor.example/kestrel/internal/replica/duty/ready"
 	"harbor.example/kestrel/internal/replica/follow"
+	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
@@ -22,12 +26,15 @@ type Config struct {
 	BlockLog  *blocklog.Log
 	Freshness *startup.Freshness
 	Tree      *follow.Tree
+	Signing   *signer.Queue
 
 	Permit *permit.Permit
 	Ready  *ready.Watch
 
 	// Relays says that the anchor's log passes between peers.
 	Relays bool
+	// Paired says that the node began as a standby.
+	Paired bool
 	// Acknowledge sends the anchor the node's Holding.
 	Acknowledge func()
 }
@@ -41,9 +48,9 @@ type Poller struct {
 }
 
 // Needed reports that the node must call the anchor itself. A follower need not while all is well,
-// unless it has stake: the anchor lets the set grow only by keys that it knows to be ready.
+// unless it has stake: the anchor lets the set grow only by keys that it knows to be ready. A roll call may wait for a standby.
 func (p *Poller) Needed() bool {
-	return !p.Relays || p.Anchor.HasStake(p.Self) || !p.Freshness.Fresh() || p.Freshness.Fault() != nil || p.Freshness.AwaitsHandover() || !p.Tree.BringsLog()
+	return !p.Relays || p.Paired || p.Anchor.HasStake(p.Self) || !p.Freshness.Fresh() || p.Freshness.Fault() != nil || p.Freshness.AwaitsHandover() || !p.Tree.BringsLog()
 }
 
 // Holding returns what the node can tell the anchor that it holds.
@@ -52,10 +59,11 @@ func (p *Poller) Holding() remote.Holding {
 	if n := p.Feed.SavedNotice(); n != nil {
 		h.Noted = n.Block.Height
 	}
-	if p.Ready.Start.Inherits() {
-		h.Roll = chain.Hash{} // a restored anchor would take its answer for all that the key has acknowledged
+	// A restored anchor would take its answer for all that the key has acknowledged.
+	if p.Ready.Start.Inherits() && !h.Roll.IsZero() && !p.Feed.HasOutcome(h.Roll) {
+		h.Partner = cmp.Or(p.Signing.Partner(), p.Self)
 	}
-	if roll := p.Ready.Start.InheritedRoll(); !roll.IsZero() && !p.Feed.HasOutcome(roll) { // with no roll call named, an earlier group would count it
+	if anchor.RollOutranks(p.Ready.Start.InheritedRoll(), h.Roll) { // an earlier group would count it
 		h.Saved, h.Noted, h.Kept = 0, 0, 0
 	}
 	return h
