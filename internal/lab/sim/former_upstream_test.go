@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // A rivalRace has a follower take two rivals behind a gap, and leave its upstreams between the two.
@@ -70,4 +73,47 @@ func TestANewerRivalBeatsTheCopyAtAnUpstreamThatWasLeft(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The rivals wait behind a gap, so they are owed for good. Each was once repeated to each former upstream every two seconds.
+func TestRivalsForFormerUpstreamsDoNotFillAFollowersLink(t *testing.T) {
+	t.Parallel()
+	const rivals, watched = 600, 30 * time.Second
+	play(t, 2, func(p *plan) { rivalRace{followers: 1}.shape(p); p.validators = 7 }, func(w *world) {
+		w.awaitTree(commitLimit)
+		w.runFor(2 * time.Second)
+		follower := w.followers()[0]
+		postAll := func(amount uint64) {
+			for nonce := range uint64(rivals) {
+				w.expect(follower.process.post(w.signFeePayment(payingWallets, 1+nonce, amount, longLife)), "a payment was refused")
+			}
+		}
+		postAll(1)
+		var left []*node
+		for range 2 {
+			w.runFor(5 * time.Second)
+			left = append(left, follower.upstreams()...)
+			each(left, func(n *node) { w.sever(follower, n) })
+			w.eventually(time.Minute, "it has other upstreams", func() bool {
+				return len(follower.upstreams()) == 2 && !slices.ContainsFunc(follower.upstreams(), func(n *node) bool { return slices.Contains(left, n) })
+			})
+		}
+		postAll(2)
+		w.severed = nil
+		w.relink(follower)
+		w.runFor(5 * time.Second)
+		repeated := map[*node]int{}
+		w.drop(func(from, to *node, m *wire.Message) bool {
+			if from == follower && !slices.Contains(follower.upstreams(), to) {
+				repeated[to] += len(m.Handed) / chain.PaymentSize
+			}
+			return false
+		})
+		w.runFor(watched)
+		total := 0
+		for _, count := range repeated {
+			total += count
+		}
+		w.expect(total >= rivals && total <= 2*len(left)*rivals, "%d rivals were repeated in %s", total, watched)
+	})
 }
