@@ -17,6 +17,7 @@ import (
 func TestRoundSkewHaltsTheChain(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
+	run := inParts(t)
 	for _, c := range []struct {
 		validators, faulty int
 		latency, watch     time.Duration
@@ -26,7 +27,7 @@ func TestRoundSkewHaltsTheChain(t *testing.T) {
 		{31, 6, 150 * time.Millisecond, 5 * time.Minute},
 		{150, 2, 40 * time.Millisecond, 125 * time.Second},
 	} {
-		t.Run(fmt.Sprintf("%d_of_%d", c.faulty, c.validators), func(t *testing.T) {
+		run(fmt.Sprintf("%d_of_%d", c.faulty, c.validators), func(t *testing.T) {
 			if c.validators > 100 && !slowCases {
 				t.Skip("it takes a minute; pass -tags faults")
 			}

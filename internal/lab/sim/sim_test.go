@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -30,7 +31,8 @@ func needsFaultsTag(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	t.Run("random", func(t *testing.T) {
+	run := inParts(t)
+	run("random", func(t *testing.T) {
 		expected := []string{
 			"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches", "batch executed on a borrowed state",
 			"skipped to a summary", "started from a relayed summary", "snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
@@ -48,7 +50,7 @@ func TestSeeds(t *testing.T) {
 		}
 		sweep(t, Options{Seed: 1}, *seedCount, expected)
 	})
-	t.Run("coalition", func(t *testing.T) {
+	run("coalition", func(t *testing.T) {
 		expected := []string{"skipped to a summary", "restored from a snapshot", "recovered from a lost disk", "links thinned"}
 		for _, tactic := range coalition.Tactics {
 			expected = append(expected, "coalition: "+tactic)
@@ -56,7 +58,7 @@ func TestSeeds(t *testing.T) {
 		// Each of these runs for longer, and so costs more.
 		sweep(t, Options{Seed: 1, Coalition: true}, *seedCount/6, expected)
 	})
-	t.Run("orders", func(t *testing.T) {
+	run("orders", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Orders: true}, *seedCount/2, []string{
 			"entered: order", "entered: void", "entered: stop", "entered: conversion", "order signed again",
 			"order enters a full table", "order in a second batch after a reset", "batch executed on a borrowed state",
@@ -64,7 +66,7 @@ func TestSeeds(t *testing.T) {
 			"order is open", "order is paid", "order is failed", "order is voided", "order is stopped", "order is barred",
 		})
 	})
-	t.Run("transactions", func(t *testing.T) {
+	run("transactions", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Transactions: true}, *seedCount/4, []string{
 			"entered: transaction", "entered: step", "entered: cancel", "transaction larger than max_batch", "transaction in a second batch after a reset",
 			"entered: grant", "entered: end", "entered: control", "entered: migrate", "entered under a grant", "entered with a sponsor", "transaction enters a full table",
@@ -72,50 +74,50 @@ func TestSeeds(t *testing.T) {
 			"dropped: replaced", "dropped: expired", "batch executed on a borrowed state", "snapshot installed", "run spread", "shard sent to a relay",
 		})
 	})
-	t.Run("group", func(t *testing.T) {
+	run("group", func(t *testing.T) {
 		expected := []string{"new leader", "hand-back", "restore lost entries", "registration acknowledged", "member crashed between two writes"}
 		for _, name := range slices.Concat(memberFaultNames, disasterNames) {
 			expected = append(expected, "fault: "+name)
 		}
 		sweep(t, Options{Seed: 1, Group: true}, *seedCount/6, expected)
 	})
-	t.Run("rules", func(t *testing.T) {
+	run("rules", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Rules: true}, *seedCount/6, []string{
 			"rules-withdrawn", "a batch changed the rules", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
 		})
 	})
-	t.Run("money", func(t *testing.T) {
+	run("money", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Money: true}, *seedCount/6, []string{
 			"deposit acknowledged", "deposit is reverted", "deposit forged", "logged: claim", "claim met the cap", "claim was paid before",
 			"movements made first after a reset", "new leader", "skipped to a summary", "snapshot installed",
 		})
 	})
-	t.Run("outages", func(t *testing.T) {
+	run("outages", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Outages: true}, *seedCount/50, []string{"suspended", "suspension ended", "rescue"})
 	})
-	t.Run("tree", func(t *testing.T) {
+	run("tree", func(t *testing.T) {
 		expected := []string{"three levels of followers"}
 		for _, name := range treeLieNames {
 			expected = append(expected, "lie: "+name)
 		}
 		sweep(t, Options{Seed: 1, Tree: true}, *seedCount/12, expected)
 	})
-	t.Run("signers", func(t *testing.T) {
+	run("signers", func(t *testing.T) {
 		expected := []string{"started afresh for its signer", "signer crashed between two writes", "signer restored with its memory", "the lease changed hands"}
 		for _, name := range signerFaultNames {
 			expected = append(expected, "fault: "+name)
 		}
 		sweep(t, Options{Seed: 1, Signers: true}, *seedCount/6, expected)
 	})
-	t.Run("signers and group", func(t *testing.T) {
+	run("signers and group", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Signers: true, Group: true}, *seedCount/12, []string{"new leader", "crashed between two writes", "restored from a snapshot"})
 	})
-	t.Run("group under load", func(t *testing.T) {
+	run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
 	})
-	t.Run("load", func(t *testing.T) {
+	run("load", func(t *testing.T) {
 		needsFaultsTag(t)
 		expected := []string{"burst"}
 		for _, name := range pestNames {
@@ -137,6 +139,7 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
+			fmt.Printf("FAIL: %s, seed %d: %.200v\n", t.Name(), seed, result.Violation) // the rest shows only when the test has ended
 			t.Errorf("seed %d: %v\nwith %+v", seed, result.Violation, result.Plan.Options)
 			path, err := result.Plan.WriteIn(FailedPlansDir())
 			if err != nil {
@@ -169,8 +172,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("there are no saved plans")
 	}
+	run := inParts(t)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+		run(filepath.Base(path), func(t *testing.T) {
 			saved, err := ReadPlan(path)
 			if err != nil {
 				t.Fatal(err)

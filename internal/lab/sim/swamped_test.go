@@ -11,9 +11,10 @@ import (
 // Only some variations swamp a relay for long, so whether TestSeedsThatOnceFailed passes this plan shows little.
 func TestABurstAndAFloodDoNotStallAThinGraph(t *testing.T) {
 	t.Parallel()
-	for variation, result := range must.Get(ReadPlan("testdata/regressions/seed-303000218-load.toml")).Sweep(0, 12, 3) {
-		if v := result.Violation; v != nil {
-			t.Errorf("variation %d: %.600v", variation, v.Error())
+	saved := must.Get(ReadPlan("testdata/regressions/seed-303000218-load.toml"))
+	playHeavy(t, 12, func(t *testing.T, variation uint64) {
+		if v := saved.Replay(variation).Violation; v != nil {
+			t.Errorf("%.600v", v.Error())
 		}
-	}
+	})
 }

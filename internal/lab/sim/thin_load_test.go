@@ -15,20 +15,27 @@ import (
 func TestAFloodDoesNotStallAThinGraph(t *testing.T) {
 	t.Parallel()
 	slow.Test(t)
-	const draws, atOnce = 40, 4 // each takes a gigabyte
-	for first := range uint64(atOnce) {
-		t.Run(fmt.Sprint(first), func(t *testing.T) {
+	playHeavy(t, 40, func(t *testing.T, seed uint64) {
+		p := withLoad(drawPlan(91000086, 0))
+		p.seed, p.validators, p.maxValidators, p.byzantine, p.epoch = seed, 10, 10, 0, time.Minute
+		var late error
+		if v := simulate(p, nil, func(w *world) { late = w.floodATree() }).Violation; v != nil {
+			t.Errorf("%.600v", v.Error())
+		} else if late != nil {
+			t.Error(late)
+		}
+	})
+}
+
+// playHeavy plays numbered cases, of which each takes a gigabyte, a few at a time.
+func playHeavy(t *testing.T, count uint64, play func(*testing.T, uint64)) {
+	run, room := inParts(t), make(chan struct{}, 4)
+	for number := range count {
+		run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
-			for seed := first; seed < draws; seed += atOnce {
-				p := withLoad(drawPlan(91000086, 0))
-				p.seed, p.validators, p.maxValidators, p.byzantine, p.epoch = seed, 10, 10, 0, time.Minute
-				var late error
-				if v := simulate(p, nil, func(w *world) { late = w.floodATree() }).Violation; v != nil {
-					t.Errorf("seed %d: %.600v", seed, v.Error())
-				} else if late != nil {
-					t.Errorf("seed %d: %v", seed, late)
-				}
-			}
+			room <- struct{}{}
+			defer func() { <-room }()
+			play(t, number)
 		})
 	}
 }
