@@ -51,3 +51,23 @@ func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, c.Seq, c.Inde
 func (c Cursor) Compare(other Cursor) int {
 	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Index, other.Index))
 }
+
+// MarshalText writes what String does.
+func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText is ParseCursor.
+func (c *Cursor) UnmarshalText(text []byte) (err error) {
+	var ok bool
+	if *c, ok = ParseCursor(string(text)); !ok {
+		return fmt.Errorf("%.60q is not a cursor that a node gave out", text)
+	}
+	return nil
+}
+
+// FirstIn returns the index of a batch's first entry that follows the cursor, if the batch is not Passed.
+func (c Cursor) FirstIn(header *chain.BatchHeader) int {
+	if c.Seq != header.Seq {
+		return 0
+	}
+	return min(int(c.Index)+1, int(header.Count))
+}

@@ -119,21 +119,25 @@ func (c *Client) provenBook(ctx context.Context, height chain.Height) (book *cha
 
 // rulesAt has one node prove the rules at the checkpoint or later. The enacted changes are its word.
 func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Height) (*chain.RuleBook, []chain.LedgerChange, error) {
+	book, block, enacted, err := c.finalRules(ctx, node)
+	if err == nil && block.Height < checkpoint {
+		return nil, nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+	}
+	return book, enacted, err
+}
+
+// finalRules has one node prove the rules of every batch up to its final block.
+func (c *Client) finalRules(ctx context.Context, node string) (book *chain.RuleBook, block chain.Header, enacted []chain.LedgerChange, err error) {
 	var p receiptproof.Rules
 	if err := c.nodes.Call(ctx, node+"/v1/rules/proof", 0, nil, &p); err != nil {
-		return nil, nil, err
+		return nil, block, nil, err
 	}
-	var book *chain.RuleBook
-	var block chain.Header
-	err := c.trust.CheckAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+	err = c.trust.CheckAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
 		book, block, err = checker.VerifyRules(&p, c.nodes.Genesis.LedgerRules())
 		return err
 	})
-	switch {
-	case err != nil:
-		return nil, nil, fmt.Errorf("its proof of the rules does not hold: %w", err)
-	case block.Height < checkpoint:
-		return nil, nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+	if err != nil {
+		return nil, block, nil, fmt.Errorf("its proof of the rules does not hold: %w", err)
 	}
-	return book, p.Enacted, nil
+	return book, block, p.Enacted, nil
 }

@@ -88,7 +88,7 @@ func (w *world) startNode(name string, changes []func(*chain.Genesis)) *worldNod
 	n.pool = pool.New(n.ChainID, n.Store, pool.DefaultLimit(n.Genesis.MaxBatch), time.Second)
 	n.api = httpapi.New(w.Context(), httpapi.Config{
 		Genesis: n.Genesis, Name: name, Store: n.Store, History: n.History, Pool: n.pool, Contact: n.contact, Verifier: keys.Verifier{},
-		Log: slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelError})), Now: w.now, Wake: func() {},
+		Log: slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelError})), Now: w.now, Wake: func() {}, Accounts: n.OpenAccounts,
 		OnLoop: func(_ context.Context, f func(httpapi.Replica)) error {
 			w.with(func() { f(scriptedReplica{Chain: n.Chain}) })
 			return nil

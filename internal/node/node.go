@@ -185,7 +185,7 @@ func (n *node) start(ctx context.Context) error {
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},
-		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
+		Sentries: n.home.Config.Peers.Sentries(), Accounts: n.home.OpenAccounts, Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group, Leased: door.leased,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(&r.Report) })

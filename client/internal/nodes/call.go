@@ -117,11 +117,17 @@ func decode(response *http.Response, into any) error {
 	if long, isLong := into.(longAnswer); isLong {
 		most = long.MostBytes()
 	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, int64(most)+1))
-	if err != nil {
+	// The room beyond the length lets the last read find the end without a copy.
+	read := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), int64(most))+bytes.MinRead))
+	if _, err := read.ReadFrom(io.LimitReader(response.Body, int64(most)+1)); err != nil {
 		return err
-	} else if len(text) > most {
+	} else if read.Len() > most {
 		return fmt.Errorf("%w: it is over %d MiB", ErrLongAnswer, most>>20)
+	}
+	text := read.Bytes()
+	if raw, isRaw := into.(*RawAnswer); isRaw {
+		raw.Bytes = text
+		return nil
 	}
 	// Only an answer that set nothing is read twice, since pages are large.
 	if err := json.Unmarshal(text, into); err != nil || !reflect.ValueOf(into).Elem().IsZero() {
@@ -145,3 +151,11 @@ func (s *Set) Deepest(address string, call func() (covers api.Coverage, cutShort
 
 // A RawBody is an answer that is no JSON, and whose length is known.
 type RawBody []byte
+
+// A RawAnswer is one that is no JSON, and has at most so many bytes.
+type RawAnswer struct {
+	Most  int
+	Bytes []byte
+}
+
+func (r *RawAnswer) MostBytes() int { return r.Most }

@@ -7,9 +7,10 @@ import { messageOf, Unknown } from "./errors.js";
 import { type Claimed, claim, type Escrow, escrowOf } from "./escrow.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry } from "./failover.js";
+import { type FeedPage, feed, type Watchlist } from "./feed.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
-import { type HistoryPage, type HistoryQuery, placeOfCursor, userAt } from "./history.js";
+import { endOf, type HistoryPage, type HistoryQuery, placeOfCursor, userAt } from "./history.js";
 import { serverAt } from "./http.js";
 import { Listing } from "./listing.js";
 import { Members } from "./members.js";
@@ -191,6 +192,25 @@ export class Client {
       signalOf(options),
     ];
     return retry(signal, () => chain.nodes.sweep(signal, (node) => postingsAt(chain, node, address, asked, signal)));
+  }
+
+  /**
+   * Yields all final postings after a cursor, each proven, until the signal ends or the loop is left. With no cursor it begins with the
+   * opening balances. Save each page's next together with its postings. It throws Unknown if every node has pruned past the cursor.
+   */
+  feed(cursor = "", options: CallOptions = {}): AsyncGenerator<FeedPage> {
+    return feed(this.chain, cursor, options.signal ?? new AbortController().signal);
+  }
+
+  /** Is feed for the postings that pay a list's addresses. With no cursor it begins at the first block. */
+  deposits(list: Watchlist, cursor = "", options: CallOptions = {}): AsyncGenerator<FeedPage> {
+    return feed(this.chain, cursor, options.signal ?? new AbortController().signal, list);
+  }
+
+  /** Returns the cursor at the end of what is final, on the anchor's own word. */
+  async finalCursor(options: CallOptions = {}): Promise<string> {
+    const signal = signalOf(options);
+    return endOf((await retry(signal, () => this.chain.anchor.terms(signal))).checkpoint.tip);
   }
 
   /** Sends a transaction that was signed from a wallet's draft, until it is proven that firm. After any error, go by its order's outcome. */

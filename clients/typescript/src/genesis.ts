@@ -15,6 +15,9 @@ export interface Genesis {
   readonly rules: LedgerRules;
   readonly blockIntervalMs: number;
   readonly block: Header;
+  /** When the chain began, in Unix milliseconds, and the root of its opening balances. */
+  readonly time: bigint;
+  readonly ledgerRoot: Hex;
 }
 
 const unitNanoseconds = { ns: 1, us: 1e3, µs: 1e3, μs: 1e3, ms: 1e6, s: 1e9, m: 60e9, h: 3600e9 };
@@ -88,5 +91,15 @@ export function parseGenesis(text: string): Genesis {
   };
   const { fee, fee_account, max_batch } = f;
   const rules = { fee, fee_account, opening_fee: 0n, new_accounts: 1000n, max_batch, order_table: f.order_table || 1n << 24n };
-  return { chainID, name, anchor: f.anchor, fee, rules, blockIntervalMs: Number(f.block_interval) / 1e6, block };
+  return {
+    chainID,
+    name,
+    anchor: f.anchor,
+    fee,
+    rules,
+    blockIntervalMs: Number(f.block_interval) / 1e6,
+    block,
+    time,
+    ledgerRoot: ledger_root,
+  };
 }

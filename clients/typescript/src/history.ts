@@ -35,9 +35,12 @@ const Listed = v.object({ payment: Payment });
 const Placed = v.object({ payment: Payment, receipt: v.optional(v.object({ batch: Hash, index: Uint })) });
 const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolean(), from_height: Uint });
 
+export const endOfBatch = 2n ** 32n - 1n;
+
 export const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
 export const cursorAt = (seq: bigint, index: bigint, batch: string): string => `${seq}-${index}-${batch.slice(0, 16)}`;
+export const endOf = ({ seq, id }: { seq: bigint; id: string }): string => cursorAt(seq, endOfBatch, id);
 export const cursorOf = ({ place }: Pick<Proven, "place">): string =>
   cursorAt(place?.seq ?? 0n, place?.index ?? 0n, place?.batch ?? "");
 

@@ -20,6 +20,7 @@ export {
 } from "./errors.js";
 export type { Claimed, Escrow } from "./escrow.js";
 export type { ChainEvent } from "./events.js";
+export { type FeedPage, type FeedPosting, Watchlist } from "./feed.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export type { HistoryPage, HistoryQuery } from "./history.js";
 export { newSeed, type Signer, signerOf } from "./key.js";

@@ -3,7 +3,7 @@
 import { type Chain, type Floor, floorNow } from "./chain.js";
 import { ensure, messageOf } from "./errors.js";
 import { retry } from "./failover.js";
-import { cursorAt, cursorOf, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, position } from "./history.js";
+import { cursorOf, endOf, endOfBatch, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, position } from "./history.js";
 import { sleep, staysInPatiences } from "./http.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
@@ -11,10 +11,6 @@ import { rowsByBatches, rowsByTotals } from "./scan.js";
 import { max } from "./shapes.js";
 
 class Overtaken extends Error {}
-
-const endOfBatch = 2n ** 32n - 1n;
-
-const endOf = ({ seq, id }: { seq: bigint; id: string }) => cursorAt(seq, endOfBatch, id);
 
 export class Listing {
   readonly #floor: Floor;

@@ -104,6 +104,24 @@ export class Node {
     });
   }
 
+  /** Is download for an answer of any length, which the node may hold for so long. */
+  downloadAll(path: string, mostBytes: number, heldMs: number, signal: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
+    const { patienceMs } = this;
+    return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
+      within(stay, heldMs + patienceMs, async (signal, silence) => {
+        const reader = (await this.open(path, signal, undefined, true)).response.body?.getReader();
+        const chunks: Uint8Array<ArrayBuffer>[] = [];
+        for (let size = 0, read = await reader?.read(); read?.value; read = await reader?.read()) {
+          silence.allow(patienceMs);
+          chunks.push(read.value);
+          size += read.value.length;
+          ensure(size <= mostBytes, `its answer is over ${mostBytes >> 20} MiB`);
+        }
+        return new Uint8Array(await new Blob(chunks).arrayBuffer());
+      }),
+    );
+  }
+
   /** Returns an answer whose body is unread, if it is a success. */
   async open(path: string, signal: AbortSignal, body?: Body, mayBeHeld = false): Promise<{ response: Response; covers: Covers }> {
     const busy = this.#busy.get(!!body);

@@ -19,7 +19,7 @@ const Change = v.object({ number: Uint, date: Uint, rules: LedgerRules });
 export type Change = v.InferOutput<typeof Change>;
 
 const Amendment = v.object({ seq: Uint, time: Uint, change: Change });
-type Amendment = v.InferOutput<typeof Amendment>;
+export type Amendment = v.InferOutput<typeof Amendment>;
 
 export const RulesProof = v.object({
   rules: v.object({
@@ -40,7 +40,7 @@ export interface Rules {
   toCome: Change[];
 }
 
-const charge = (rules: LedgerRules, opens = false) => rules.fee + (opens ? rules.opening_fee : 0n);
+export const charge = (rules: LedgerRules, opens = false) => rules.fee + (opens ? rules.opening_fee : 0n);
 
 /** Returns the most that a payment can be charged if it enters a batch by some time. opens says that its payee has no account. */
 export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bigint =>
@@ -69,12 +69,16 @@ export async function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof 
   return { amendments, block };
 }
 
-async function rulesAt({ anchor }: Chain, node: Node, signal: AbortSignal) {
+export async function rulesAt({ anchor }: Chain, node: Node, signal: AbortSignal) {
   const { said } = await node.ask("/v1/rules/proof", RulesProof, signal);
   return { ...(await anchor.check(said, signal, verifyRules)), enacted: said.enacted };
 }
 
 const after = ({ genesis }: Chain, amendments: Amendment[]) => amendments.at(-1)?.change.rules ?? genesis.rules;
+
+/** Returns those that a batch was made under, given all amendments before it. */
+export const rulesOf = (chain: Chain, amendments: Amendment[], batch: bigint): LedgerRules =>
+  amendments.findLast(({ seq }) => seq < batch)?.change.rules ?? chain.genesis.rules;
 
 /** Returns rules that are no older than the call. */
 export async function presentRules(chain: Chain, signal: AbortSignal): Promise<Rules> {
@@ -112,8 +116,7 @@ export async function feesOf(chain: Chain, outcomes: Charged[], signal: AbortSig
       if (!payment || ["transaction", "transfer"].includes(kindOf(payment))) return ofTransaction({ id, payment }, place);
       if (isByAnchor(payment) || kindOf(payment) === "posting") return 0n;
       ensure(block.tip.seq >= place.seq, "the payment is not yet final there");
-      const earlier = amendments.filter(({ seq }) => seq < place.seq);
-      return charge(after(chain, earlier), opened);
+      return charge(rulesOf(chain, amendments, place.seq), opened);
     };
     for (const outcome of outcomes.slice(fees.length)) fees.push(await feeOf(outcome));
     return fees;

@@ -18,7 +18,7 @@ import { feesOf } from "./rules.js";
 import { type Batch, type Hex, max, type Payment } from "./shapes.js";
 
 /** A payment, and then its result. */
-const entrySize = 161;
+export const entrySize = 161;
 
 /** Costs as much as the whole chain's payments in those batches. */
 export async function rowsByBatches(chain: Chain, address: Hex, first: bigint, last: bigint, signal: AbortSignal) {
@@ -56,7 +56,7 @@ async function rowsIn(chain: Chain, node: Node, address: Hex, batch: Hex, header
   return proveListed(chain, node, listed, signal);
 }
 
-function decode(entry: Uint8Array): Payment {
+export function decode(entry: Uint8Array): Payment {
   const hex = (from: number, to: number) => bytesToHex(entry.subarray(from, to));
   const number = (at: number) => new DataView(entry.buffer).getBigUint64(at);
   const terms = { to: hex(32, 64), amount: number(64), reference: number(88) };

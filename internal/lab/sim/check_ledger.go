@@ -91,6 +91,7 @@ func (m *model) batch(id chain.Hash) *batchState {
 		}
 	}
 	state.orders.EndBatch()
+	m.checkPostings(state)
 	m.batches[id] = state
 	return state
 }

@@ -238,6 +238,6 @@ func (h *Home) syncWith(sync func(path string) error, others []string) error {
 }
 
 // OpenAccounts opens the file of opening balances.
-func (n *Node) OpenAccounts() (io.ReadCloser, error) {
+func (n *Node) OpenAccounts() (io.ReadSeekCloser, error) {
 	return os.Open(n.Path(n.Config.Storage.Accounts))
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"io"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -59,6 +60,8 @@ type Config struct {
 	Certificate func() intake.Certificate
 	// Sentries are the only peers of a hidden node, and empty for any other.
 	Sentries []chain.Key
+	// Accounts opens the file of opening balances. It may be nil.
+	Accounts func() (io.ReadSeekCloser, error)
 	// Keeper is nil unless the node keeps an archive.
 	Keeper *archive.Keeper
 	// Contact may be nil, for a node that has no anchor or peers.
@@ -84,19 +87,21 @@ type Config struct {
 type server struct {
 	Config
 	chainID chain.Hash
-	// stopping ends waits and streams.
+	// stopping ends waits and streams, and is life's.
 	stopping <-chan struct{}
+	life     context.Context
 	past     archive.Joined
 	// summary is the history's, unless the node is still loading.
 	summary func() history.Chain
 
 	// Each kind of call has a lane of its own, so a storm of one leaves the others alone.
-	lookups, payments, blocks, balances, proofs, reports, feeds, scrapes, probes *lane
-	waiters, streams, uploads, downloads                                         *intake.Quota
+	lookups, payments, blocks, balances, proofs, reports, postings, feeds, scrapes, probes *lane
+	waiters, streams, uploads, downloads                                                   *intake.Quota
 
 	room       room
 	company    company
 	watchlists watchlists
+	opening    openingBalances
 
 	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
 	sweeps    rate.Sometimes
@@ -145,6 +150,8 @@ func (s *server) routes() []route {
 		{post, "/v1/watchlists", s.reports, false, s.postWatchlist},
 		{post, "/v1/watchlists/{id}", s.reports, false, s.postWatchlist},
 		{get, "/v1/watchlists/{id}/payments", s.blocks, false, s.getDeposits},
+		{get, "/v1/postings", s.postings, false, s.getFeed},
+		{get, "/v1/postings/proof", s.postings, false, s.getFeedProof},
 		{get, "/v1/status", s.lookups, true, s.getStatus},
 		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
@@ -199,13 +206,14 @@ func newServer(ctx context.Context, cfg Config) *server {
 	}
 	limits := cfg.Limits
 	s := &server{
-		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), past: archive.Joined{Recent: cfg.History},
+		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), life: ctx, past: archive.Joined{Recent: cfg.History},
 		lookups:   newLane("lookups", limits.LookupsPerSecond, 2*limits.Workers),
 		payments:  newLane("payment posts", limits.PostsPerSecond, limits.Workers),
 		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
 		balances:  newLane("proofs of balances", limits.BalancesPerSecond, limits.Workers),
 		proofs:    newLane("proofs of payments", limits.ProofsPerSecond, limits.Workers),
 		reports:   newLane("pages and reports", limits.ReportsPerSecond, limits.Workers),
+		postings:  newLane("pages of postings", limits.ReportsPerSecond, limits.Workers),
 		feeds:     newLane("payment events", limits.LookupsPerSecond, limits.Workers),
 		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 4),
 		probes:    newLane("health checks", probesPerSecond, 1),

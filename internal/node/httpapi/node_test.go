@@ -75,7 +75,7 @@ func newTestNode(t testing.TB, changes ...func(*Config)) *testNode {
 func serveChain(t testing.TB, c *historytest.Chain, changes ...func(*Config)) *testNode {
 	n := &testNode{Chain: c, t: t}
 	cfg := Config{
-		Genesis: n.Genesis, Store: n.Store, History: n.History, Verifier: keys.Verifier{}, Log: slog.New(slog.DiscardHandler),
+		Genesis: n.Genesis, Store: n.Store, History: n.History, Verifier: keys.Verifier{}, Log: slog.New(slog.DiscardHandler), Accounts: n.OpenAccounts,
 		Pool: pool.New(n.ChainID, n.Store, pool.DefaultLimit(1000), time.Second),
 		Wake: func() { n.woken.Add(1) },
 		OnLoop: func(_ context.Context, f func(Replica)) error {

@@ -487,6 +487,44 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/postings:
+    get:
+      operationId: getFeed
+      summary: All final postings, oldest first, which add up to every balance
+      description: 410 if this node lacks what follows the cursor. It never goes on from a later place.
+      parameters:
+        - $ref: "#/components/parameters/FeedCursor"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: timeout, in: query, description: How long to wait for a posting., schema: {type: string, default: 10s}}
+      responses:
+        "200":
+          description: A page. Go on while `more` is true, even if it is short or empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [postings, next, more]
+                properties:
+                  postings: {type: array, items: {$ref: "#/components/schemas/FeedPosting"}}
+                  next: {type: string}
+                  more: {type: boolean}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/postings/proof:
+    get:
+      operationId: getFeedProof
+      summary: What the postings after a cursor are made of, for a client that checks them
+      parameters:
+        - $ref: "#/components/parameters/FeedCursor"
+        - {name: timeout, in: query, description: How long to wait for a batch., schema: {type: string, default: 10s}}
+      responses:
+        "200":
+          description: >-
+            Numbers are big-endian. For a cursor among the opening balances, it is the run of 4,096 that has the next one:
+            the count of all accounts (8), the run's number (8), each address (32) and balance (8), and the run's Merkle path.
+            Otherwise it is whole final batches, from the first that the cursor has not passed, or nothing.
+            Each is its header's fields in their order (148), and then its body.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
       operationId: getStatus
@@ -1012,6 +1050,7 @@ components:
       in: query
       description: Also tells of payments to the account that never paid. Those that it sent are always included.
       schema: {type: boolean, default: false}
+    FeedCursor: {name: cursor, in: query, description: "The last page's `next`, or any cursor of a final place, from any node. With none, or `start`, the feed begins with the opening balances.", schema: {type: string}}
     Batches: {name: batches, in: query, description: Lists only so many of the newest of a block's batches., schema: {type: integer, minimum: 1, maximum: 1000}}
     Wait:
       name: wait
@@ -1242,6 +1281,25 @@ components:
         held: {$ref: "#/components/schemas/Decimal"}
         freed: {$ref: "#/components/schemas/Decimal"}
         counted: {type: integer, description: The rise of the account's count.}
+    FeedPosting:
+      type: object
+      description: "Whatever its kind, `from` loses `amount`, `fee` and `held` and gains `freed`, `to` gains `amount`, and `fee_account` gains `fee`."
+      required: [cursor, time, kind, amount, fee, held, freed, reference]
+      properties:
+        cursor: {type: string, description: "Its batch's number, its place there, and the start of the batch's ID. No other posting has it."}
+        time: {$ref: "#/components/schemas/Millis"}
+        kind: {type: string, enum: [genesis, payment, transfer, withdrawal, charge, deposit, claim]}
+        id: {$ref: "#/components/schemas/Hex32"}
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        from: {$ref: "#/components/schemas/Hex32"}
+        to: {$ref: "#/components/schemas/Hex32"}
+        amount: {$ref: "#/components/schemas/Decimal"}
+        fee: {$ref: "#/components/schemas/Decimal"}
+        fee_account: {$ref: "#/components/schemas/Hex32"}
+        held: {$ref: "#/components/schemas/Decimal"}
+        freed: {$ref: "#/components/schemas/Decimal"}
+        reference: {$ref: "#/components/schemas/Decimal"}
+        whole_reference: {$ref: "#/components/schemas/Hex32"}
     AccountPosting:
       type: object
       required: [posting, receipt]

@@ -22,6 +22,8 @@ var parameters = map[string][]string{
 	"/v1/transactions/{id}/proof":         {"headers", "rows"},
 	"/v1/watchlists":                      {"size"},
 	"/v1/watchlists/{id}/payments":        {"cursor", "limit", "timeout"},
+	"/v1/postings":                        {"cursor", "limit", "timeout"},
+	"/v1/postings/proof":                  {"cursor", "timeout"},
 	"/v1/orders":                          {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders/{key}": {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last", "records", "old"},

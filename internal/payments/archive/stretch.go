@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -50,4 +51,24 @@ func (j Joined) PaymentAt(ref chain.BatchRef, index uint32) (api.AccountPayment,
 		}
 		return (&reading{Archive: j.Past}).payment(placeOf(ref.Seq, index))
 	})
+}
+
+// Entries returns the header of a batch that FinalAfter gave, and at most so many of its entries that follow a cursor.
+func (a *Archive) Entries(ref chain.BatchRef, after api.Cursor, most int) (chain.BatchHeader, []byte, error) {
+	if !slices.ContainsFunc(a.Spans(), func(s Span) bool { return ref.Seq > s.After.Tip.Seq && ref.Seq <= s.Through.Tip.Seq }) {
+		return chain.BatchHeader{}, nil, history.ErrUnknown
+	}
+	row, err := readRow[batchRow](&a.batches, ref.Seq)
+	if err != nil {
+		return row.Header, nil, err
+	} else if row.Header.Ref() != ref {
+		return row.Header, nil, history.ErrUnknown
+	}
+	first := after.FirstIn(&row.Header)
+	count := min(most, int(row.Header.Count)-first)
+	if count == 0 {
+		return row.Header, nil, nil
+	}
+	entries, err := a.payments.Read(row.Payments+uint64(first), count)
+	return row.Header, entries, err
 }

@@ -11,8 +11,13 @@ func TestABodyIsUsedAgainOnlyOnceNothingHoldsAnyOfIt(t *testing.T) {
 	fill := func(b byte) []byte {
 		return append(s.take(leastSpareBytes), bytes.Repeat([]byte{b}, leastSpareBytes)...)
 	}
+	free := func() int {
+		s.free.Lock()
+		defer s.free.Unlock()
+		return len(s.free.list)
+	}
 	await := func() {
-		for len(s.free) == 0 {
+		for free() == 0 {
 			runtime.GC()
 		}
 	}
@@ -26,7 +31,7 @@ func TestABodyIsUsedAgainOnlyOnceNothingHoldsAnyOfIt(t *testing.T) {
 		}
 	}
 	await()
-	if s.take(0); len(s.free) > 0 || tail[0] != 1 {
+	if s.take(0); free() > 0 || tail[0] != 1 {
 		t.Error("an idle chain keeps a spare")
 	}
 }
@@ -35,7 +40,7 @@ func TestBodiesFitEachOtherWhileBatchesSwingAndShrinkWithTheLoad(t *testing.T) {
 	const small, large = leastSpareBytes, 4 * leastSpareBytes
 	s := newSpares()
 	s.peak = large
-	s.free <- make([]byte, 0, large)
+	s.free.list = [][]byte{make([]byte, 0, large)}
 	var held [][]byte // or the collector would choose which of them come back as spares
 	take := func() []byte {
 		held = append(held, s.take(small))

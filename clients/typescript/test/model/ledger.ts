@@ -73,7 +73,8 @@ export class Ledger {
     this.deposit = balance;
     this.commit(now, []);
     const rules = { fee: 1n, fee_account: anchorKey, opening_fee: 0n, new_accounts: 1n, max_batch: 1n, order_table: 1n };
-    this.genesis = { chainID, name: "model", anchor: anchorKey, fee: 1n, rules, blockIntervalMs: 1000, block: this.head.header };
+    const start = { block: this.head.header, time: 0n, ledgerRoot: chainID };
+    this.genesis = { chainID, name: "model", anchor: anchorKey, fee: 1n, rules, blockIntervalMs: 1000, ...start };
   }
 
   get head(): Block {

@@ -57,8 +57,9 @@ type Chain struct {
 	// Waits are all that the history has told of.
 	Waits []time.Duration
 
-	starts  uint64
-	enacted []chain.LedgerChange
+	starts   uint64
+	enacted  []chain.LedgerChange
+	accounts []byte
 }
 
 // New starts a chain with some wallets, and a node that is ready.
@@ -82,6 +83,7 @@ func New(wallets int, now chain.Time, changes ...func(*chain.Genesis)) *Chain {
 	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
 	var file bytes.Buffer
 	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
+	c.accounts = file.Bytes()
 	books := disk.NewMemory()
 	c.Store = must.Get(store.Open(books, c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }, store.Options{OldSpans: store.OldSpans{Dir: books}}))
 	c.Store.AllowTransactions(true)
@@ -89,6 +91,15 @@ func New(wallets int, now chain.Time, changes ...func(*chain.Genesis)) *Chain {
 	c.Restart()
 	return c
 }
+
+// OpenAccounts opens the file of opening balances.
+func (c *Chain) OpenAccounts() (io.ReadSeekCloser, error) {
+	return accountsFile{bytes.NewReader(c.accounts)}, nil
+}
+
+type accountsFile struct{ io.ReadSeeker }
+
+func (accountsFile) Close() error { return nil }
 
 func (c *Chain) announce(tell func(h *history.History)) {
 	if !c.Silent {
