@@ -25,6 +25,17 @@ func newHedging() *hedging {
 	return &hedging{commit: patience.ForCall(250*time.Millisecond, blockPatience), answer: patience.ForCall(0, quickCall)}
 }
 
+// isPrompt is false in a backlog. A copy would then only queue behind it, and take the room of a payment that has none.
+func (h *hedging) isPrompt() bool { return h.commit.Limit() < blockPatience }
+
+// observeCommits takes the wait of one among a batch's payments, as often as each program has had one there.
+func (h *hedging) observeCommits(payments int, wait time.Duration) {
+	const most = 16
+	for range min(1+payments/programs, most) {
+		h.commit.Observe(wait)
+	}
+}
+
 func (h *hedging) budgetOf(s *slot) *patience.Budget { return &h.budgets[s.sender%programs] }
 
 // watchPost shuns a node that answers nothing for longer than a post usually takes, while others do. Its payments then go
@@ -65,11 +76,16 @@ func (r *roster) isOutrun(node int, since time.Duration) bool {
 	return false
 }
 
-// lose is for a node that is gone or cut off. A wallet that learns that does not wait for its payments to be overdue.
+// lose is for a node that seems gone or cut off. A wallet that learns that does not wait for its payments to be overdue.
+// In a backlog the node is more likely slow, so those that it holds move only once others have passed them.
 func (r *run) lose(ctx context.Context, node int) {
 	r.shun(ctx, node)
 	if !r.roster.nodes[node].lost.Swap(true) {
-		r.with(func() { r.agenda.hasten(node, r.now(), r.slot) })
+		r.with(func() {
+			if r.hedging.isPrompt() {
+				r.agenda.hasten(node, r.now(), r.slot)
+			}
+		})
 	}
 }
 

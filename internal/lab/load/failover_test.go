@@ -9,7 +9,7 @@ import (
 
 // heldRun has given node 0 so many payments of one sender, and none commits.
 func heldRun(payments uint32) *run {
-	r := &run{agenda: newAgenda(Habits{}), tracker: newTracker(&Record{}, api.Status{})}
+	r := &run{agenda: newAgenda(Habits{}, newRoster(make([]string, 8), false)), tracker: newTracker(&Record{}, api.Status{})}
 	for number := range payments {
 		r.handOver(number, r.slot(number), 0, 0)
 		r.slot(number).held = true

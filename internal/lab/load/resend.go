@@ -38,10 +38,12 @@ type agenda struct {
 	spares bool
 	// stranded are overdue because their node is gone or silent. Separate wallets would each go elsewhere at once, so no share holds them back.
 	stranded oldestFirst
+	// isShunned tells a node that is known to fail, which it takes no budget to leave.
+	isShunned func(node int) bool
 }
 
-func newAgenda(habits Habits) agenda {
-	a := agenda{overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}, backlog: &oldestFirst{}, spares: true}
+func newAgenda(habits Habits, roster *roster) agenda {
+	a := agenda{isShunned: roster.shunned, overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}, backlog: &oldestFirst{}, spares: true}
 	if habits.AnyOrder {
 		a.backlog, a.spares = &anyOrder{}, false
 	}
@@ -83,7 +85,7 @@ func (a *agenda) advance(now time.Duration, h *hedging, slotOf func(uint32) *slo
 		for _, number := range a.overdue[a.next] {
 			switch s := slotOf(number); {
 			case s.seen || s.gaveUp || s.retryTick != a.next:
-			case s.hedges && !s.stranded && !h.budgetOf(s).Spend():
+			case s.hedges && !s.stranded && (!h.isPrompt() || !a.isShunned(int(s.node)) && !h.budgetOf(s).Spend()):
 				a.watch(number, s, now+max(blockPatience-h.commit.Limit(), retryGap))
 			case s.stranded, s.hedges:
 				s.retryTick = inBacklog
@@ -161,9 +163,11 @@ func (r *run) resendAll(ctx context.Context) {
 			last = now
 			r.giveUp(now)
 			duplicates = r.agenda.advance(now, r.hedging, r.slot)
-			overdue = r.agenda.take(int(allowed), r.slot)
+			if up := r.roster.countUp(); up > 0 {
+				overdue = r.agenda.take(int(allowed), r.slot)
+				stranded = r.agenda.takeStranded(strandedPerNode*up-int(unanswered.Load()), r.slot)
+			}
 			allowed -= float64(len(overdue))
-			stranded = r.agenda.takeStranded(strandedPerNode*len(r.Nodes)-int(unanswered.Load()), r.slot)
 			r.record.Traffic.Resends += len(stranded) + len(overdue)
 			r.record.Traffic.Duplicates += len(duplicates)
 		})

@@ -4,12 +4,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
+
+	"harbor.example/kestrel/internal/base/patience"
 )
 
 const (
 	// shunFor is the time between health checks of a node that did not answer, was not ready or was cut off.
-	shunFor = time.Second
+	shunFor = patience.Silence
 	// In a crowd, nine payments in ten go to the first five nodes.
 	crowdNodes = 5
 	crowdShare = 0.9
@@ -70,3 +71,23 @@ func (r *roster) deal(payments int) []int {
 }
 
 func (r *roster) shunned(node int) bool { return r.nodes[node].shunned.Load() }
+
+func (r *roster) countUp() (up int) {
+	for node := range r.nodes {
+		if !r.shunned(node) {
+			up++
+		}
+	}
+	return up
+}
+
+// pickLiveliest returns the node that has answered a post last, of those that are up and not to be avoided, or else any.
+func (r *roster) pickLiveliest(avoid ...int) int {
+	best := r.pickEvenly(avoid...)
+	for node := range r.nodes {
+		if !r.shunned(node) && !slices.Contains(avoid, node) && r.nodes[node].answeredAt.Load() > r.nodes[best].answeredAt.Load() {
+			best = node
+		}
+	}
+	return best
+}

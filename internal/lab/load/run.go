@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,9 +89,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: config, client: NewClient(), proxy: newWalletClient(), roster: newRoster(config.Nodes, config.Crowd),
+	roster := newRoster(config.Nodes, config.Crowd)
+	r := &run{Config: config, client: NewClient(), proxy: newWalletClient(), roster: roster,
 		requests: make([]atomic.Int32, len(config.Nodes)),
-		agenda:   newAgenda(config.Habits)}
+		agenda:   newAgenda(config.Habits, roster)}
 	defer r.client.Close()
 	defer r.proxy.Close()
 	r.authority = remote.NewClient(config.Anchor, chain.Key{})
@@ -227,9 +227,7 @@ func (r *run) readPast(ctx context.Context, record *Record, nodes []string) erro
 }
 
 func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail func(error)) {
-	for _, node := range rand.Perm(len(r.Nodes))[:min(watchers, len(r.Nodes))] {
-		r.tasks.Go(func() { r.watch(ctx, node) })
-	}
+	r.tasks.Go(func() { r.watch(ctx) })
 	r.tasks.Go(func() { r.resendAll(ctx) })
 	if r.Plan.Orders+r.Plan.Transactions > 0 {
 		r.tasks.Go(func() { r.renewAll(ctx) })

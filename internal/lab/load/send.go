@@ -132,8 +132,8 @@ func (r *run) handOver(number uint32, s *slot, node int, now time.Duration) {
 	if s.retryTick == 0 {
 		r.hedging.budgetOf(s).Earn()
 	}
-	if limit := r.hedging.commit.Limit(); limit < blockPatience && s.holds < mostHedged && r.agenda.spares {
-		r.agenda.watch(number, s, now+limit)
+	if r.hedging.isPrompt() && s.holds < mostHedged && r.agenda.spares {
+		r.agenda.watch(number, s, now+r.hedging.commit.Limit())
 		s.hedges = true
 	} else {
 		r.agenda.watch(number, s, now+blockPatience<<min(s.holds/2, maxDoublings))
@@ -242,7 +242,7 @@ func (r *run) takeAnswer(ctx context.Context, node int, payments []signed, outco
 				outcome = &outcomes[i]
 			}
 			if s := r.slot(p.number); insist && int(s.node) == node {
-				s.stranded = gone
+				s.stranded = gone && (r.hedging.isPrompt() || !errors.Is(err, context.DeadlineExceeded))
 				if outcome.Error != nil {
 					r.refused(p, s, outcome.Error, now)
 				} else {

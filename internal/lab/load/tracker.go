@@ -68,6 +68,8 @@ type tracker struct {
 	// These are as in Progress, since its last report.
 	worstWait, finalIn time.Duration
 	hedging            *hedging
+	// toldAt is when a block, or that one is final, was last news.
+	toldAt time.Duration
 	// Every payment below oldest has been seen.
 	oldest int
 	// unpaid finds a payment that is not yet seen by its sender and nonce. It reaches up to indexed, and grows only when a node names a nonce.
@@ -180,7 +182,7 @@ func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 		due, _ := t.record.Plan.Due(int(oldest))
 		t.worstWait = max(t.worstWait, t.now()-due)
 		due, _ = t.record.Plan.Due(int(sample))
-		t.hedging.commit.Observe(t.now() - due)
+		t.hedging.observeCommits(news, t.now()-due)
 	}
 	t.batches[id] = len(t.record.Batches)
 	t.record.Batches = append(t.record.Batches, batch)
@@ -251,7 +253,7 @@ func (t *tracker) addBlock(b *api.Block) (index int, carried []Batch) {
 		t.record.Transcript.addBlock(b)
 	}
 	index = len(t.record.Blocks)
-	t.blocks[b.Hash] = index
+	t.blocks[b.Hash], t.toldAt = index, block.Known
 	t.record.Blocks = append(t.record.Blocks, block)
 	t.switchTo(b.Fork, b.Height)
 	if b.Fork == t.fork {
@@ -280,7 +282,7 @@ func (t *tracker) addFinal(final api.Final) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.finals[final.Hash] {
-		t.finals[final.Hash] = true
+		t.finals[final.Hash], t.toldAt = true, t.now()
 		t.finalHeight = max(t.finalHeight, final.Height)
 		t.record.Finals = append(t.record.Finals, Final{final, t.now()})
 		t.timeFinal(final.Hash)

@@ -13,55 +13,49 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-const (
-	// watchers is how many nodes' event streams the clients follow. The first to tell of a block stops its payments' clocks.
-	watchers = 3
-	// silence is how long a stream may bring no event before its node is swapped for another.
-	silence = 5 * time.Second
-	// headStart is how long one stream's node has to list a batch before the others are asked too, and share the link.
-	headStart = 100 * time.Millisecond
-)
+// headStart is how long one stream's node has to list a batch before the others are asked too, and share the link.
+const headStart = 100 * time.Millisecond
 
-// watch follows one node's events after another's until ctx ends.
-func (r *run) watch(ctx context.Context, node int) {
-	for {
-		// Whatever the cause, the remedy is another node.
-		if err := r.follow(ctx, node); errors.Is(err, api.ErrCutOff) {
-			r.lose(ctx, node)
+// watch follows some nodes' events until ctx ends.
+func (r *run) watch(ctx context.Context) {
+	for w := newWatchers(r.roster, r.now()); ; {
+		var toldAt time.Duration
+		r.with(func() { toldAt = r.toldAt })
+		for _, s := range w.step(r.now(), toldAt) {
+			following, leave := context.WithCancel(ctx)
+			s.leave = leave
+			r.tasks.Go(func() {
+				defer s.ended.Store(true)
+				// Whatever the cause, the remedy is another node.
+				if err := r.follow(ctx, following, s); errors.Is(err, api.ErrCutOff) {
+					r.lose(ctx, s.node)
+				}
+			})
 		}
-		if node = r.roster.pickEvenly(node); !pause(ctx, retryGap) {
+		if !pause(ctx, retryGap) {
 			return
 		}
 	}
 }
 
-func (r *run) follow(ctx context.Context, node int) error {
-	following, leave := context.WithCancel(ctx)
-	defer leave()
-	quiet := time.AfterFunc(silence, leave)
-	defer quiet.Stop()
-	r.tasks.Go(func() {
-		for wasShunned := r.roster.shunned(node); pause(following, retryGap); {
-			if !wasShunned && r.roster.shunned(node) {
-				leave()
-			}
-		}
-	})
+// follow reads a stream until following ends. What it has begun to learn goes on until ctx does.
+func (r *run) follow(ctx, following context.Context, s *stream) error {
+	node := s.node
 	url := r.roster.urls[node]
-	stream, err := r.client.open(following, url+"/v1/events", nil)
+	events, err := r.client.open(following, url+"/v1/events", nil)
 	if err != nil {
 		return err
 	}
-	defer stream.Body.Close()
+	defer events.Body.Close()
 	if err := r.catchUp(ctx, node); err != nil {
 		return err
 	}
-	return api.ReadEvents(stream.Body, func(name string, data []byte) error {
+	return api.ReadEvents(events.Body, func(name string, data []byte) error {
 		if name == "" {
 			return nil // a node that is alive but has no news is swapped too
 		}
-		quiet.Stop()
-		defer quiet.Reset(silence)
+		s.heardAt.Store(int64(r.now()))
+		defer func() { s.heardAt.Store(int64(r.now())) }()
 		switch name {
 		case api.EventBlock:
 			return decoded(data, func(block api.Block) error { return r.learn(ctx, node, block) })
