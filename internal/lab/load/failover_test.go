@@ -7,9 +7,12 @@ import (
 	"harbor.example/kestrel/api"
 )
 
+func someNodes() *roster { return newRoster(make([]string, 8), false) }
+
 // heldRun has given node 0 so many payments of one sender, and none commits.
 func heldRun(payments uint32) *run {
-	r := &run{agenda: newAgenda(Habits{}, newRoster(make([]string, 8), false)), tracker: newTracker(&Record{}, api.Status{})}
+	roster := someNodes()
+	r := &run{roster: roster, agenda: newAgenda(Habits{}, roster), tracker: newTracker(&Record{}, api.Status{})}
 	for number := range payments {
 		r.handOver(number, r.slot(number), 0, 0)
 		r.slot(number).held = true
@@ -51,5 +54,26 @@ func TestANodeIsShunnedForSilenceOnlyIfAnotherAnswers(t *testing.T) {
 	r.nodes[1].answeredAt.Store(int64(2 * time.Second))
 	if !r.isOutrun(0, time.Second) || r.isOutrun(1, time.Second) {
 		t.Fatal("only the node that has not answered is outrun")
+	}
+}
+
+func TestALostNodesPaymentsAreCopiedAtOnceOnlyWhileCommitsArePrompt(t *testing.T) {
+	for wait, want := range map[time.Duration]int{300 * time.Millisecond: 100, 10 * time.Second: 0} {
+		r := heldRun(100)
+		r.hedging.observeCommits(20_000, wait)
+		r.roster.nodes[0].shunned.Store(true)      // so that nothing asks for its status
+		r.record.Start = time.Now().Add(time.Hour) // and the agenda's time is the test's
+		r.lose(t.Context(), 0)
+		if copied := r.hedgedAt(time.Second); copied != want {
+			t.Errorf("with commits after %s, %d were copied", wait, copied)
+		}
+	}
+}
+
+func TestItTakesNoBudgetToLeaveANodeThatAnswersNothing(t *testing.T) {
+	r := heldRun(100)
+	r.roster.nodes[0].shunned.Store(true)
+	if hedged := r.hedgedAt(time.Second); hedged != 100 {
+		t.Fatalf("%d of one program's payments went to a second node", hedged)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // refusedRun has sent ten payments of one sender, and node 7 has refused the last with advice.
 func refusedRun(habits Habits) *run {
-	r := &run{Config: Config{Habits: habits}, agenda: newAgenda(habits, newRoster(make([]string, 8), false)), tracker: newTracker(&Record{Sent: 10}, api.Status{})}
+	r := &run{Config: Config{Habits: habits}, agenda: newAgenda(habits, someNodes()), tracker: newTracker(&Record{Sent: 10}, api.Status{})}
 	for number := range uint32(10) {
 		r.slot(number).order = order{sender: 3, nonce: number}
 		r.handOver(number, r.slot(number), 1, time.Hour)
@@ -43,7 +43,7 @@ func TestOnlyACarefulClientDoesAsARefusalSays(t *testing.T) {
 }
 
 func TestRetriesInAnyOrderAreShuffledAndWhole(t *testing.T) {
-	r := &run{agenda: newAgenda(Habits{AnyOrder: true}, newRoster(make([]string, 8), false)), tracker: newTracker(&Record{}, api.Status{})}
+	r := &run{agenda: newAgenda(Habits{AnyOrder: true}, someNodes()), tracker: newTracker(&Record{}, api.Status{})}
 	for number := range uint32(100) {
 		r.handOver(number, r.slot(number), 0, 0)
 		r.slot(number).held = true

@@ -27,7 +27,7 @@ func TestABusySendersStopIsSignedAgainOnlyAfterAnotherSeriesStop(t *testing.T) {
 	}))
 	defer node.Close()
 	r := &run{Config: Config{Plan: record.Plan, Nodes: []string{node.URL}}, client: NewClient(), roster: newRoster([]string{node.URL}, false),
-		purse: newPurse(record), tracker: newTracker(record, api.Status{}), agenda: newAgenda(Habits{}, newRoster(make([]string, 8), false)), requests: make([]atomic.Int32, 1)}
+		purse: newPurse(record), tracker: newTracker(record, api.Status{}), agenda: newAgenda(Habits{}, someNodes()), requests: make([]atomic.Int32, 1)}
 	defer r.tasks.Wait()
 	stop := r.signAgain([]uint32{stopAt})[0]
 	for i, number := range []uint32{stopAt, stopAt | Respent, stopAt + cycle} {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOverduePaymentsGoOnceEachAndOldestFirst(t *testing.T) {
-	a := newAgenda(Habits{}, newRoster(make([]string, 8), false))
+	a := newAgenda(Habits{}, someNodes())
 	slots := make([]slot, 6)
 	slotOf := func(number uint32) *slot { return &slots[number] }
 	for _, number := range []uint32{5, 3, 3, 4, 0, 1, 2} {
@@ -31,7 +31,7 @@ func TestOverduePaymentsGoOnceEachAndOldestFirst(t *testing.T) {
 
 func TestAHeldPaymentIsResentOnlyIfPassedOverOrVeryLate(t *testing.T) {
 	for othersCommit, want := range map[bool]time.Duration{true: blockPatience, false: blockPatience + maxSpared*spareFor} {
-		a := newAgenda(Habits{}, newRoster(make([]string, 8), false))
+		a := newAgenda(Habits{}, someNodes())
 		slots := slices.Repeat([]slot{{seen: othersCommit}}, 40)
 		slotOf := func(number uint32) *slot { return &slots[number] }
 		slots[20] = slot{held: true}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -104,17 +103,18 @@ func (r *run) confirm(ctx context.Context, node int, fork chain.Fork, p place) (
 }
 
 // onReset acts on the first word of each reset.
-func (r *run) onReset(ctx context.Context, reset api.Reset) {
+func (r *run) onReset(ctx context.Context, fork chain.Fork, first chain.Height) {
 	var discarded []Batch
+	var last chain.Height
 	r.with(func() {
-		if reset.Fork > r.fork {
-			discarded = r.batchesIn(reset.FirstDiscarded, r.height)
+		if last = r.height; fork > r.fork {
+			discarded = r.batchesIn(first, last)
 			r.rolledBack = countPayments(discarded)
-			r.switchTo(reset.Fork, reset.FirstDiscarded)
+			r.switchTo(fork, first)
 		}
 	})
 	if len(discarded) > 0 {
-		r.say("reset to fork %d: a node discarded blocks %d to %d", reset.Fork, reset.FirstDiscarded, reset.LastDiscarded)
+		r.say("reset to fork %d: a node discarded blocks %d to %d", fork, first, last)
 		r.tasks.Go(func() { r.meddle(ctx, discarded) })
 	}
 }

@@ -102,7 +102,7 @@ func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) 
 	defer node.Close()
 	urls := []string{node.URL, loadtest.Start(t, 1).URLs[0]}
 	r := &run{client: NewClient(), roster: newRoster(urls, false), before: api.Status{Height: math.MaxInt32},
-		tracker: newTracker(&Record{Start: time.Now()}, api.Status{}), agenda: newAgenda(Habits{}, newRoster(make([]string, 8), false))}
+		tracker: newTracker(&Record{Start: time.Now()}, api.Status{}), agenda: newAgenda(Habits{}, someNodes())}
 	r.agenda.watch(0, r.slot(0), time.Hour)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer r.tasks.Wait()

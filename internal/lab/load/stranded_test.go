@@ -42,7 +42,7 @@ func TestStrandedPaymentsGoOldestFirstAsFastAsNodesAnswer(t *testing.T) {
 	record := &Record{Plan: Plan{Family: "test", Wallets: 10, Phases: []Phase{{Rate: 1, For: stranded * time.Second}}}, Start: time.Now()}
 	r := &run{Config: Config{Plan: record.Plan, Nodes: []string{node.URL}, Habits: Habits{RetryRate: 1}},
 		client: NewClient(), roster: newRoster([]string{node.URL}, false), purse: newPurse(record),
-		tracker: newTracker(record, api.Status{}), agenda: newAgenda(Habits{}, newRoster(make([]string, 8), false)), requests: make([]atomic.Int32, 1)}
+		tracker: newTracker(record, api.Status{}), agenda: newAgenda(Habits{}, someNodes()), requests: make([]atomic.Int32, 1)}
 	for number := range uint32(stranded) {
 		r.slot(number).nonce = number
 		r.agenda.watch(number, r.slot(number), time.Hour)

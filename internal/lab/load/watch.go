@@ -62,7 +62,7 @@ func (r *run) follow(ctx, following context.Context, s *stream) error {
 		case api.EventFinal:
 			return decoded(data, func(final api.Final) error { r.addFinal(final); return nil })
 		case api.EventReset:
-			return decoded(data, func(reset api.Reset) error { r.onReset(ctx, reset); return nil })
+			return decoded(data, func(reset api.Reset) error { r.onReset(ctx, reset.Fork, reset.FirstDiscarded); return nil })
 		}
 		return nil
 	})
@@ -112,6 +112,8 @@ func (r *run) learn(ctx context.Context, node int, newest api.Block) error {
 				return err
 			}
 		}
+		// No stream may have been open when the nodes told of a reset.
+		r.onReset(ctx, block.Fork, block.Height)
 		if index, carried := r.addBlock(&block); countPayments(carried) > 0 {
 			r.errand(func() { r.probe(ctx, node, index, carried) })
 		}

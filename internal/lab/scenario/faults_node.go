@@ -62,10 +62,12 @@ func (r *run) resume(_ context.Context, _ *Step, node int) error {
 // crashLoop kills a node after a random life and restarts it, over and over.
 func (r *run) crashLoop(ctx context.Context, step *Step, node int) error {
 	random := rand.New(rand.NewPCG(r.Seed, uint64(node)))
+	defer r.crashing.Delete(node)
 	for end := time.Now().Add(step.For.Duration); time.Now().Before(end); {
 		if err := wait.For(ctx, time.Duration(random.Int64N(int64(step.Every.Duration)))); err != nil {
 			return err
 		}
+		r.crashing.Store(node, true)
 		r.cluster.Process(node).Kill()
 		r.crashes.Add(1)
 		if err := r.cluster.Start(node); err != nil {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -96,7 +97,11 @@ func (r *run) watchOutages(ctx context.Context) (outages []check.Span) {
 
 // hasQuorum reports whether the running nodes on some side of the partitions are a quorum.
 func (r *run) hasQuorum() bool {
-	set, up := ask(r.anchor, signingSet), r.up()
+	// On a slow machine, a node in a crash loop may never live long enough to load.
+	set, up := ask(r.anchor, signingSet), slices.DeleteFunc(r.up(), func(node int) bool {
+		_, crashes := r.crashing.Load(node)
+		return crashes
+	})
 	for _, a := range up {
 		// A key whose standby is up counts as up, so that no wait for a takeover is excused.
 		reached := map[chain.Key]bool{}

@@ -86,6 +86,8 @@ type run struct {
 	dueEpoch    uint64
 	proofsHeld  atomic.Bool
 	crashes     atomic.Int64
+	// crashing has the machines that a crash loop has begun to kill.
+	crashing sync.Map
 
 	mu     sync.Mutex // guards Out and report
 	report Report
