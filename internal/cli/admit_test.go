@@ -62,6 +62,7 @@ func TestNoAdmitSucceedsBeforeAQuorumHasSavedItsGrant(t *testing.T) {
 }
 
 func TestAnAdmitThatNoLogShowsMustBeRepeated(t *testing.T) {
+	expectNoCopies(t)
 	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", remote.JSONType)
 		if r.Method == http.MethodPost {

@@ -19,8 +19,12 @@ import (
 	"harbor.example/kestrel/internal/node/home"
 )
 
-// Most of these tests run an anchor with no validators, so no copy ever comes.
-func init() { copyPatience = 200 * time.Millisecond }
+// expectNoCopies spares a test that is not parallel the wait for copies that no validator will make.
+func expectNoCopies(t *testing.T) {
+	was := copyPatience
+	copyPatience = 200 * time.Millisecond
+	t.Cleanup(func() { copyPatience = was })
+}
 
 func TestARegistrationIsSafeOnlyOnceItIsCopied(t *testing.T) {
 	ours := chain.Registration{Stake: 1}

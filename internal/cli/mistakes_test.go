@@ -43,6 +43,7 @@ func joiner(t *testing.T) (h *home.Node, token string) {
 }
 
 func serveAnchor(t *testing.T, listener net.Listener, chainDir string) (token string) {
+	expectNoCopies(t)
 	a := must.Get(home.LoadAnchor(testnet.AnchorHome(chainDir)))
 	go func() {
 		_ = server.Serve(t.Context(), listener, server.Config{ // a failure shows in the calls

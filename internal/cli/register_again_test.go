@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -20,13 +19,7 @@ func TestARegistrationThatIsAnchoredIsPostedAgainOnlyForAnotherAddress(t *testin
 	defer anchor.Close()
 	register := func(want uint64) {
 		t.Helper()
-		var out, notes string
-		var err error
-		// These tests wait only a moment for the copies, so do as the command then says.
-		devnettest.Eventually(t, "a quorum's copies", func() bool {
-			out, notes, err = s.run("register", "--home", h.Dir, "--stake", "200", "--unready", "--fragile", "--token", net.Manifest.Anchor.Token)
-			return !strings.Contains(notes, "no quorum of validators has saved it yet")
-		})
+		out, notes, err := s.run("register", "--home", h.Dir, "--stake", "200", "--unready", "--fragile", "--token", net.Manifest.Anchor.Token)
 		if posted := must.Get(anchor.Status(net.Context)).Registrations.Posted; err != nil || posted != want {
 			t.Fatalf("%d are posted, want %d: %v: %s%s", posted, want, err, out, notes)
 		}
