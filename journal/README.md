@@ -103,6 +103,7 @@ These twelve decisions shaped Kestrel most.
 
 ## Answers and wallets
 
+- [exporting-exactly-once](exporting-exactly-once.md): the cursor is saved in one step with the rows.
 - [one-feed-of-postings](one-feed-of-postings.md): one rule for every row, proved by whole batches.
 - [receipts](receipts.md): an index that a reset does not touch.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.

@@ -41,6 +41,7 @@ type root struct {
 	Escrow   escrowCommand   `cmd:"" help:"Show the escrow's books, and check the ledger's supply against them."`
 	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
 	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, withdraw, and show balances, receipts and history."`
+	Export   exportCommand   `cmd:"" help:"Copy all final postings to Parquet files or PostgreSQL, each exactly once."`
 	Load     loadCommand     `cmd:"" help:"Send open-loop load to a running cluster, and record what its clients are told."`
 	Check    checkCommand    `cmd:"" help:"Check the record of a load against the promises, and report its waits."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`
