@@ -22,8 +22,12 @@ type errand struct {
 	order  *subject
 	want   Firmness
 	// signer signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
-	signer func(context.Context, *tx.Draft) error
+	signer func(context.Context, *Proposal) error
 	steps  []tx.Step
+	// approved, if set, is the only signing that the errand may send.
+	approved *Proposal
+	// keeps says that it sends nothing.
+	keeps bool
 	// unblock is told of a signing that waits for a gap in the key's nonces.
 	unblock func(context.Context, *tx.Draft) error
 	// mayBegin, if set, can refuse before anything is signed. progress is told of each later record that is open.
@@ -36,6 +40,8 @@ type errand struct {
 	// from is a second before which a dated order has no record.
 	from uint64
 	open Outcome
+	// latest is the newest proof of the order before its end.
+	latest *sight
 	// signing is held while the key is asked, which may take long. It guards signed, and why the errand can't sign.
 	signing chan struct{}
 	signed  *tx.Draft
@@ -58,7 +64,7 @@ func (e *errand) run(ctx context.Context) (finding, error) {
 		}
 	}
 	found.Key, found.Earlier = e.order.id, e.signed == nil && err == nil && found.State != Unpaid
-	return found, explainRefusal(err, e.signed != nil)
+	return found, e.order.nameTheLimit(explainRefusal(err, e.signed != nil), e.latest)
 }
 
 // attempt stays with a node for as long as that moves the order on.
@@ -68,7 +74,7 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 	var spent error
 	for entered, sent := 0, 0; ; sent++ {
 		found, err := e.look(ctx, turn)
-		if err != nil || e.signer == nil || found.State != Unpaid && found.State != Open {
+		if err != nil || e.signer == nil || !found.goesOn() {
 			return found, err
 		}
 		if steps := found.record.Steps.Len(); steps > entered {
@@ -78,8 +84,8 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 		}
 		turn.Pause()
 		draft, err := e.sign(ctx, found.seen, spent != nil)
-		if err != nil {
-			return finding{}, err
+		if err != nil || e.keeps {
+			return found, err
 		}
 		proven, err := e.send(ctx, turn, draft, &found.record.Steps)
 		switch spent = err; {
@@ -104,9 +110,17 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 		return finding{}, err
 	}
 	outcome, verdict := e.order.judge(seen)
-	goesOn := outcome.State == Unpaid || outcome.State == Open
+	if outcome.goesOn() && e.signer != nil {
+		if sponsor := e.order.envelope.Sponsor; sponsor != nil {
+			if seen.sponsor, err = e.client.lookAtRights(ctx, turn, sponsor, e.now); err != nil {
+				return finding{}, err
+			}
+		}
+		outcome, verdict = e.order.judgeRights(outcome, seen)
+	}
+	goesOn := outcome.goesOn()
 	if errors.As(verdict, new(forNow)) || goesOn && e.signer == nil {
-		if err := e.now.check(&seen.block); err != nil {
+		if err := seen.checkRecent(e.now); err != nil {
 			return finding{}, err
 		}
 	}
@@ -122,6 +136,9 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 func (e *errand) note(open Outcome, seen *sight) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.latest == nil || seen.block.Height >= e.latest.block.Height {
+		e.latest = seen
+	}
 	e.from = max(e.from, seen.Second)
 	if open.record.Steps.Len() > e.open.record.Steps.Len() {
 		if e.open = open; e.progress != nil {
@@ -140,40 +157,68 @@ func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, 
 	if e.refusal != nil || e.signed != nil && (!renew || e.signed.Envelope().Since > seen.Second) {
 		return e.signed, nodes.Halt(e.refusal)
 	}
-	draft, err := e.client.draftOn(ctx, seen, e.order, e.steps)
+	draft, err := e.draftOn(ctx, seen)
 	if err != nil {
 		return nil, err
 	} else if e.signed != nil && e.signed.Hash() == draft.Hash() {
 		return e.signed, nil
 	}
+	proposal := &Proposal{id: e.order.id, hints: e.order.hints, draft: draft, steps: e.steps}
+	if e.approved != nil {
+		proposal = e.approved
+	}
 	if e.signed == nil && e.mayBegin != nil {
 		e.refusal = e.mayBegin(ctx, seen)
 	}
 	if e.refusal == nil {
-		e.refusal = e.signer(ctx, draft)
+		err := e.signer(ctx, proposal)
+		if _, unsigned := errors.AsType[*Unsigned](err); unsigned {
+			if err := seen.checkRecent(e.now); err != nil { // the keyholders may have changed since
+				return nil, err
+			}
+		}
+		e.refusal = err
 	}
 	if e.refusal == nil {
-		e.signed = draft
+		e.signed = proposal.draft
 	}
 	return e.signed, nodes.Halt(e.refusal)
 }
 
 // draftOn takes since from the proof, and never from a clock or a caller's date. The loser of a race for an ID can then never enter.
-func (c *Client) draftOn(ctx context.Context, seen *sight, order *subject, steps []tx.Step) (*tx.Draft, error) {
-	since, date := seen.Second, order.envelope.Date
+func (e *errand) draftOn(ctx context.Context, seen *sight) (*tx.Draft, error) {
+	c, order := e.client, e.order
+	since, date := max(seen.Second, order.opens), order.envelope.Date
+	if e.approved != nil {
+		date = max(date, e.approved.Envelope().Since)
+	}
 	if order.envelope.Made {
 		since = max(since, date)
 	}
 	isAhead := func() bool { return int64(date) > c.nodes.Now().Add(dateSlack).Unix() }
 	if isAhead() {
 		if c.nodes.HearClocks(ctx); isAhead() {
-			return nil, nodes.Halt(fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, dateText(chain.Time(1000*date)), dateText(chain.TimeOf(c.nodes.Now()))))
+			return nil, nodes.Halt(fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, secondText(date), dateText(chain.TimeOf(c.nodes.Now()))))
 		}
 	}
-	if date > since+tx.MaxLife {
-		return nil, fmt.Errorf("its last anchored block is from %s, which is too long before the order's date; is the anchor down?", dateText(chain.Time(1000*since)))
+	if e.approved != nil {
+		return e.checkApproved(seen)
+	} else if date > since+tx.MaxLife {
+		return nil, fmt.Errorf("its last anchored block is from %s, which is too long before the order's date; is the anchor down?", secondText(since))
 	}
-	draft, err := order.draft(steps, since, seen.cutover)
+	draft, err := order.draft(e.steps, since, seen)
+	return draft, nodes.Halt(err)
+}
+
+// checkApproved fails unless the same signing would be drawn up on this proof.
+func (e *errand) checkApproved(seen *sight) (*tx.Draft, error) {
+	draft, err := e.order.draft(e.steps, e.approved.Envelope().Since, seen)
+	if err == nil && draft.Hash() != e.approved.Hash() {
+		if err := seen.checkRecent(e.now); err != nil {
+			return nil, err
+		}
+		err = fmt.Errorf("%w, or the account has migrated, since the proposal was made; propose it again under the same ID", tx.RefusedSigners)
+	}
 	return draft, nodes.Halt(err)
 }
 

@@ -22,8 +22,12 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 	if err := keys.CheckPayee(to); err != nil {
 		return Outcome{}, err
 	}
-	order.To = chain.ExitOf(to)
-	return w.pay(ctx, order, Final, func(ctx context.Context, _ *sight) error {
+	toItself := order.To == chain.Key{}
+	order.To, order.withdrawsTo = chain.ExitOf(to), to
+	return w.pay(ctx, order, Final, func(ctx context.Context, seen *sight) error {
+		if toItself && seen.signers(w.base.Payer).Address() != to {
+			return errors.New("the withdrawal needs a To, since the key of the account's address is not the one that signs")
+		}
 		books, err := w.client.Escrow(ctx)
 		if err == nil && (!books.On || books.MaxOutflow == 0) {
 			return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)

@@ -9,12 +9,8 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// A Key signs for a Wallet. It may lie in a device or a service, which can take its time, read what it signs, and refuse.
-type Key interface {
-	Keyholder() tx.Keyholder
-	// Sign signs the draft's Hash, and leaves the draft as it is.
-	Sign(context.Context, *tx.Draft) (tx.Signature, error)
-}
+// Held returns a Key that this process holds, and that signs whatever it is given.
+func Held(key chain.Signer) Key { return heldKey{key} }
 
 type heldKey struct{ signer chain.Signer }
 
@@ -22,8 +18,18 @@ func (k heldKey) Keyholder() tx.Keyholder {
 	return tx.Keyholder{Scheme: tx.Ed25519, Key: k.signer.Public()}
 }
 
-func (k heldKey) Sign(_ context.Context, draft *tx.Draft) (tx.Signature, error) {
-	return tx.Signature{By: k.Keyholder(), Value: k.signer.Sign(draft.Hash())}, nil
+func (k heldKey) Sign(_ context.Context, p *Proposal) (tx.Signature, error) {
+	return tx.Signature{By: k.Keyholder(), Value: k.signer.Sign(p.Hash())}, nil
+}
+
+// ownKey returns the one that can sign an account's plain payments.
+func ownKey(account chain.Key, among []Key) (chain.Signer, bool) {
+	for _, key := range among {
+		if held, isHeld := key.(heldKey); isHeld && held.signer.Public() == account {
+			return held.signer, true
+		}
+	}
+	return nil, false
 }
 
 // OpenKey is ReadKey for a key file that may have a passphrase.

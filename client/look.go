@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,13 @@ import (
 // A sight is all that one anchored proof shows of an order.
 type sight struct {
 	*tx.View
-	block   chain.Header
-	cutover uint64
+	block    chain.Header
+	cutover  uint64
+	settings tx.Settings
+	// grant is the one that the order is signed under. Its Amount is 0 if there is none.
+	grant tx.Granted
+	// sponsor is the sight of that account, if the order has one and has not ended.
+	sponsor *sight
 	// record is the lasting one under the ID's undated key.
 	record tx.Order
 	// stamped says that a record in the table takes the ID, and oldSeries that an earlier release's payroll has the name.
@@ -107,13 +113,12 @@ func (c *Client) proveRecords(ctx context.Context, turn *nodes.Turn, address cha
 	if err != nil {
 		return nil, nil, unsound(err)
 	}
-	settings, err := s.Settings()
-	if err != nil {
+	if s.settings, err = s.Settings(); err != nil {
 		return nil, nil, unsound(err)
 	}
 	answered()
 	c.trust.NoteProven(&s.block, true)
-	s.cutover = settings.Cutover(s.Account)
+	s.cutover = s.settings.Cutover(s.Account)
 	return &answer.Records, s, nil
 }
 
@@ -135,9 +140,9 @@ func (c *Client) whyNoAccount(ctx context.Context, node string, address chain.Ke
 // look has one node prove an order. A dated one is known to have no record before the second from.
 func (c *Client) look(ctx context.Context, turn *nodes.Turn, order *subject, from uint64, want Firmness, now present) (*sight, error) {
 	e := &order.envelope
-	route := fmt.Sprintf("records?headers=%d", trust.HeadersInProof)
+	route := recordsRoute(&e.Payer, order.ends()...)
 	if !e.Made {
-		route += "&stamp=" + keyList(e.UndatedKey()) + "&orders=" + keyList(append(slices.Clone(order.series), e.UndatedKey())...)
+		route += "&stamp=" + keyList(e.UndatedKey()) + "&orders=" + keyList(append(slices.Concat(order.series, order.ends()), e.UndatedKey())...)
 	}
 	if !e.Lasting() {
 		route += fmt.Sprintf("&dated=%s&since=%d", keyList(e.Key()), from)
@@ -146,7 +151,7 @@ func (c *Client) look(ctx context.Context, turn *nodes.Turn, order *subject, fro
 	if err != nil {
 		return nil, err
 	}
-	if !e.Made {
+	if err = s.readGrants(&e.Payer, order.ends()...); err == nil && !e.Made {
 		err = s.readID(answer, order)
 	}
 	if err == nil && !e.Lasting() && answer.Table != nil {
@@ -159,6 +164,74 @@ func (c *Client) look(ctx context.Context, turn *nodes.Turn, order *subject, fro
 		return nil, unsound(err)
 	}
 	return s, nil
+}
+
+func recordsRoute(a *tx.Authority, grants ...chain.OrderKey) string {
+	route := fmt.Sprintf("records?headers=%d", trust.HeadersInProof)
+	if a.HasGrant() && !slices.Contains(grants, a.Grant) {
+		grants = append(grants, a.Grant)
+	}
+	if len(grants) > 0 {
+		route += "&grants=" + keyList(grants...)
+	}
+	return route
+}
+
+// proveRights is lookAtRights as of the anchor's checkpoint.
+func (c *Client) proveRights(ctx context.Context, a *tx.Authority) (*sight, error) {
+	now := c.present(ctx)
+	seen, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (*sight, error) {
+		seen, err := c.lookAtRights(ctx, turn, a, now)
+		if err != nil {
+			return nil, err
+		}
+		return seen, seen.checkRecent(now)
+	})
+	return seen, explainRefusal(err, false)
+}
+
+// lookAtRights has one node prove who may sign for an authority.
+func (c *Client) lookAtRights(ctx context.Context, turn *nodes.Turn, a *tx.Authority, now present) (*sight, error) {
+	_, s, err := c.proveRecords(ctx, turn, a.Account, recordsRoute(a), now)
+	if err != nil {
+		return nil, err
+	} else if err := s.readGrants(a); err != nil {
+		return nil, unsound(err)
+	}
+	return s, nil
+}
+
+func (s *sight) readGrants(a *tx.Authority, ended ...chain.OrderKey) (err error) {
+	if a.HasGrant() {
+		s.grant, _, err = s.Grant(a.Grant)
+	}
+	for _, key := range ended {
+		_, _, noGrant := s.Grant(key)
+		_, noOrder := s.Order(key)
+		err = cmp.Or(err, noGrant, noOrder)
+	}
+	return err
+}
+
+// signers returns the keyholders that the ledger wants for an authority over the account.
+func (s *sight) signers(a tx.Authority) tx.Keyholders {
+	switch {
+	case a.HasGrant():
+		return s.grant.Keyholders
+	case s.settings.Controller.Keys != nil:
+		return s.settings.Controller
+	case s.settings.Controls(a.Account, a.Keyholders):
+		return a.Keyholders
+	}
+	return tx.OneKey(a.Account)
+}
+
+// checkRecent fails unless all that it shows is from the anchor's checkpoint.
+func (s *sight) checkRecent(now present) error {
+	if s.sponsor != nil {
+		return cmp.Or(now.check(&s.block), now.check(&s.sponsor.block))
+	}
+	return now.check(&s.block)
 }
 
 func (s *sight) readID(answer *receiptproof.Records, order *subject) (err error) {

@@ -87,7 +87,7 @@ func (w *Wallet) Migrate(ctx context.Context, past func(ctx context.Context, cou
 
 // convert enters only at the nonce that was proven, so it overtakes no payment. The caller looks again whatever becomes of it.
 func (w *Wallet) convert(ctx context.Context, view *tx.View) error {
-	held, isHeld := w.key.(heldKey)
+	held, isHeld := ownKey(w.Address(), w.keys)
 	if !isHeld {
 		return errors.New("the key pays by nonce, and only a Wallet from a chain.Signer can convert it")
 	}
@@ -95,7 +95,7 @@ func (w *Wallet) convert(ctx context.Context, view *tx.View) error {
 		return err
 	}
 	conversion := chain.Conversion(w.Address(), view.Account.Nonce, view.Second)
-	conversion.Sign(w.client.ChainID(), held.signer)
+	conversion.Sign(w.client.ChainID(), held)
 	// A gap may show only later, once a replay has read the key's revoked payments.
 	ctx, cancel := context.WithTimeout(ctx, w.client.nodes.Absence())
 	defer cancel()
@@ -174,7 +174,7 @@ func (w *Wallet) cutOver(ctx context.Context, view *tx.View) error {
 
 // doApart is Do in the controller's space, where it takes none of the payer's own IDs.
 func (w *Wallet) doApart(ctx context.Context, name string, step tx.Step) error {
-	s, err := lasting(w.client.ChainID(), w.payer, fmt.Sprintf("migration %x", sha256.Sum256([]byte(name))))
+	s, err := lasting(w.base, fmt.Sprintf("migration %x", sha256.Sum256([]byte(name))))
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Order struct {
 	Reference uint64
 	// Transfers take the place of To, Amount and Reference. There may be 1,000, which pay together or not at all.
 	Transfers []tx.Transfer
+
+	withdrawsTo chain.Key
 }
 
 func (o *Order) hasOneTransfer() bool {
@@ -77,10 +79,15 @@ type subject struct {
 	series []chain.OrderKey
 	// isNew says that this call has made the ID, so that nothing can have paid it before.
 	isNew bool
+	hints hints
+	// onlyEnds says that it is done once its one grant has gone, whoever has ended that.
+	onlyEnds bool
+	// opens and closes are the first and the last second in which the caller wants it to enter, or 0.
+	opens, closes uint64
 }
 
-// named returns an order with no terms.
-func named(chainID chain.Hash, payer tx.Authority, id string, placed time.Time) (*subject, error) {
+// named returns an order with no terms. The envelope gives its chain, its payer and its space.
+func named(e tx.Envelope, id string, placed time.Time) (*subject, error) {
 	id = PlainID(id)
 	made := DateOfID(id)
 	date, badDate := secondOf(placed)
@@ -94,34 +101,37 @@ func named(chainID chain.Hash, payer tx.Authority, id string, placed time.Time) 
 	case !made.IsZero():
 		date = uint64(made.Unix())
 	}
-	return &subject{id: id, envelope: tx.Envelope{Chain: chainID, Payer: payer, ID: tx.HashID(id), Date: date, Made: !made.IsZero()}}, nil
+	e.ID, e.Date, e.Made = tx.HashID(id), date, !made.IsZero()
+	return &subject{id: id, envelope: e}, nil
 }
 
 // lasting is named for an order whose record the ledger must keep for ever.
-func lasting(chainID chain.Hash, payer tx.Authority, id string) (*subject, error) {
+func lasting(e tx.Envelope, id string) (*subject, error) {
 	if id = PlainID(id); isMade(id) || isMistyped(id) {
 		return nil, fmt.Errorf("the name %q looks like an ID that a wallet made up; choose another", id)
 	}
-	return named(chainID, payer, id, time.Time{})
+	return named(e, id, time.Time{})
 }
 
 // setSteps gives the order its terms, and refuses one that no ledger takes.
 func (s *subject) setSteps(steps []tx.Step) error {
-	draft, err := s.draft(steps, tx.Never, 0) // the terms are the same in any window
+	e := s.envelope
+	e.Since, e.Expiry = tx.Never, tx.Never // the terms are the same in any window
+	draft, err := tx.NewDraft(e, steps...)
 	if err == nil {
 		s.steps, s.terms = steps, draft.Envelope().Terms()
 	}
 	return err
 }
 
-// draft gives every signing the longest life, so that workers who sign on the same proof sign the same transaction.
-func (s *subject) draft(steps []tx.Step, since, cutover uint64) (*tx.Draft, error) {
-	e := s.envelope
-	e.Since, e.Expiry = since, min(since+tx.MaxLife, tx.Never)
-	if e.Lasting() {
-		e.Cutover = cutover
+// ends returns the grants that the order ends.
+func (s *subject) ends() (grants []chain.OrderKey) {
+	if len(s.steps) > 0 {
+		for _, end := range s.steps[0].Ends {
+			grants = append(grants, end.Grant)
+		}
 	}
-	return tx.NewDraft(e, steps...)
+	return grants
 }
 
 func secondOf(date time.Time) (uint64, error) {

@@ -529,11 +529,11 @@ type distantKey struct {
 	refusal error
 }
 
-func (k *distantKey) Sign(ctx context.Context, draft *tx.Draft) (tx.Signature, error) {
+func (k *distantKey) Sign(ctx context.Context, p *Proposal) (tx.Signature, error) {
 	if time.Sleep(2 * time.Second); k.refusal != nil {
 		return tx.Signature{}, k.refusal
 	}
-	return k.Key.Sign(ctx, draft)
+	return k.Key.Sign(ctx, p)
 }
 
 func TestAKeyMayBeElsewhere(t *testing.T) {
@@ -545,15 +545,15 @@ func TestAKeyMayBeElsewhere(t *testing.T) {
 		w.pays(w.client().WalletFor(key), invoice(1))
 		w.hasSent(1)
 	})
-	everyKind(t, "and sign a draft that another sends", func(w *world, order Order) {
-		draft, _, err := w.device().Draft(w.soon(), order)
-		must.Pass(w, errors.Join(err, draft.Sign(payer)))
+	everyKind(t, "and sign what another sends", func(w *world, order Order) {
+		signed, _, err := w.device().Sign(w.soon(), order)
+		must.Pass(w, err)
 		w.hasSent(0)
-		if o, err := w.client().Submit(w.soon(), must.Get(draft.Step(0)), Final); err != nil || o.Receipt.Status != chain.StatusFinal {
+		if o, err := w.client().Submit(w.soon(), signed, Final); err != nil || o.Receipt.Status != chain.StatusFinal {
 			w.Errorf("got %+v, %v", o, err)
 		}
-		if again, o, err := w.device().Draft(w.soon(), order); again != nil || o.State != Paid || err != nil {
-			w.Errorf("a second draft is %v, with %s, %v", again, o.State, err)
+		if again, o, err := w.device().Sign(w.soon(), order); again != nil || o.State != Paid || err != nil {
+			w.Errorf("a second signing is %v, with %s, %v", again, o.State, err)
 		}
 		w.hasPaid(7)
 	})

@@ -53,6 +53,8 @@ type Outcome struct {
 	record tx.Order
 }
 
+func (o Outcome) goesOn() bool { return o.State == Unpaid || o.State == Open }
+
 // Firmness is how sure an outcome must be before a wait ends.
 type Firmness string
 

@@ -25,7 +25,7 @@ const (
 	mostStepsWaiting = 64
 )
 
-// Submit sends a transaction that was signed elsewhere, such as from Wallet.Draft, and waits until it is proven that firm.
+// Submit sends a transaction that was signed elsewhere, such as from Wallet.Sign, and waits until it is proven that firm.
 // If it fails, another signing may still have paid the order, so ask Show.
 func (c *Client) Submit(ctx context.Context, t *tx.Signed, want Firmness) (Outcome, error) {
 	if err := want.check(); err != nil {

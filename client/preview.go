@@ -20,7 +20,7 @@ type Preview struct {
 	PayrollOutcome
 	// Total is that of all rows, and Owed that of those which have not paid. A payroll that is Open has reserved it.
 	Total, Owed uint64
-	// Fees is the most that the unpaid steps can cost. They come from the Balance, and not from what is reserved.
+	// Fees is the most that the unpaid steps can cost. They come from the Balance, and not from what is reserved. With a sponsor they are 0.
 	Fees, Balance uint64
 	// Unopened counts the unpaid rows' payees that have no account, on a chain that charges for opening one.
 	Unopened int
@@ -79,9 +79,14 @@ func (w *Wallet) preview(ctx context.Context, payroll *Payroll, s *sheet, found 
 	if p.State != Unpaid && p.State != Open {
 		return p, nil
 	}
-	weight := len(unpaid) + (len(s.steps)-p.Steps)*(w.payer.Keyholders.Weight()-1)
-	if err := w.client.priceIn(ctx, p, unpaid, weight); err != nil || p.Needed() <= p.Balance {
-		return p, err
+	if p.Balance += found.seen.grant.Held(); w.Sponsor == nil {
+		weight := len(unpaid) + (len(s.steps)-p.Steps)*(found.seen.signers(w.base.Payer).Weight()-1)
+		if err := w.client.priceIn(ctx, p, unpaid, weight); err != nil {
+			return p, err
+		}
+	}
+	if p.Needed() <= p.Balance {
+		return p, nil
 	}
 	// Money that has just come counts too. Money that has just gone may be in this very payroll's hold.
 	account, err := w.client.Account(ctx, w.Address())

@@ -23,7 +23,8 @@ var ErrFuture = errors.New("the order is dated in the future")
 func isSpent(err error) bool {
 	refusal, refused := errors.AsType[*Refusal](err)
 	return refused && (slices.Contains([]api.Code{api.CodeOrderClosed, api.CodeExpired, api.CodeGone, api.CodeUnknownSender}, refusal.Code) ||
-		slices.Contains([]tx.Refusal{tx.RefusedIDTaken, tx.RefusedCutover, tx.RefusedMigrate, tx.RefusedUnconverted, tx.RefusedTime}, refusal.Refusal))
+		slices.Contains([]tx.Refusal{tx.RefusedIDTaken, tx.RefusedCutover, tx.RefusedMigrate, tx.RefusedUnconverted, tx.RefusedTime,
+			tx.RefusedSigners, tx.RefusedNoGrant, tx.RefusedEnded}, refusal.Refusal))
 }
 
 // explainRefusal leaves a *Refusal in an error only if nothing was signed, since a node may keep what it claims to refuse.

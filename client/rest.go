@@ -78,7 +78,7 @@ func (w *Wallet) endAndSubtract(ctx context.Context, s *sheet, rows []tx.Transfe
 // PaidRows proves a payroll's state, and counts the rows that it has paid. It signs nothing.
 // It heeds no plain payment, so a name that an old order has taken is Cancelled, with no rows.
 func (c *Client) PaidRows(ctx context.Context, payer chain.Key, name string) (State, map[tx.Transfer]int, error) {
-	order, err := lasting(c.ChainID(), tx.Authority{Account: payer}, name)
+	order, err := lasting(tx.Envelope{Chain: c.ChainID(), Payer: tx.Authority{Account: payer}}, name)
 	if err != nil {
 		return "", nil, err
 	}

@@ -58,13 +58,13 @@ func (w *Wallet) closeGap(ctx context.Context, b blocked) error {
 			witnesses, gap = append(witnesses, its.node), min(gap, its.gap)
 		}
 	}
-	held, isHeld := w.key.(heldKey)
+	held, isHeld := ownKey(w.base.Payer.Account, w.keys)
 	if !isHeld || !enough() {
 		return nil
 	}
 	for nonce := range uint64(gap) {
-		void := chain.NonceVoid(w.payer.Account, b.nonce+nonce, b.since)
-		void.Sign(c.ChainID(), held.signer)
+		void := chain.NonceVoid(w.base.Payer.Account, b.nonce+nonce, b.since)
+		void.Sign(c.ChainID(), held)
 		if err := c.Send(ctx, &void); err != nil {
 			return err
 		}

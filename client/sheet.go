@@ -51,7 +51,7 @@ type sheet struct {
 }
 
 func (w *Wallet) sheetOf(p *Payroll) (*sheet, error) {
-	order, err := lasting(w.client.ChainID(), w.payer, p.Name)
+	order, err := lasting(w.base, p.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func TestSharedVectors(t *testing.T) {
 		if v.Placed != 0 {
 			placed = time.Unix(int64(v.Placed), 0)
 		}
-		s, err := named(chain.Hash{}, tx.Authority{Account: vectors.Payer}, v.ID, placed)
+		s, err := named(tx.Envelope{Payer: tx.Authority{Account: vectors.Payer}}, v.ID, placed)
 		if (err == nil) != v.Valid || (v.Valid && (s.envelope.Date != v.Date || s.envelope.Key() != v.Key)) {
 			t.Errorf("%q gives %+v, %v", v.ID, s, err)
 		}

@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
 )
 
 // A Wallet pays orders from one account. It keeps nothing, so any number of wallets may use a key at once, on any devices.
-// It is safe for concurrent use if its key is.
+// It is safe for concurrent use if its keys are.
 type Wallet struct {
 	// Placing, if set, is told the ID that Pay has made for an order with none. If it fails, nothing is signed.
 	Placing func(key string) error
@@ -21,34 +22,53 @@ type Wallet struct {
 	Sending func(*tx.Signed)
 	// MaxFee is the most that one step may cost, with its opening fees. If it is 0, the wallet pays the fees that are in force.
 	MaxFee uint64
+	// Sponsor, if set, pays the fees. Its keys must be among the wallet's, or approve the proposal.
+	Sponsor *Access
+	// At, if set, is when a lasting order's signing begins to count. That gives approvers until then, and tx.MaxLife more.
+	At time.Time
 
 	client *Client
-	key    Key
-	payer  tx.Authority
+	keys   []Key
+	// base has the chain, the payer and the space of each order.
+	base  tx.Envelope
+	grant string
 }
 
 // Wallet returns the wallet of a key that this process holds.
-func (c *Client) Wallet(key chain.Signer) *Wallet { return c.WalletFor(heldKey{key}) }
+func (c *Client) Wallet(key chain.Signer) *Wallet { return c.WalletFor(Held(key)) }
 
 // WalletFor returns the wallet of the account whose address is a key's.
 func (c *Client) WalletFor(key Key) *Wallet {
 	holders := tx.Keyholders{Need: 1, Keys: []tx.Keyholder{key.Keyholder()}}
-	return &Wallet{client: c, key: key, payer: tx.Authority{Account: holders.Address(), Keyholders: holders}}
+	w := c.WalletAt(Access{Account: holders.Address()}, key)
+	w.base.Payer.Keyholders = holders
+	return w
 }
 
-// OpenWallet is Wallet, and has the client remember the anchor's newer keys in a folder from one process to the next.
+// WalletAt returns a wallet for any account. It learns from the ledger who must sign, and asks its keys in turn until enough have.
+// A call for which they are too few fails with *Unsigned.
+func (c *Client) WalletAt(a Access, keys ...Key) *Wallet {
+	return &Wallet{client: c, keys: keys, base: tx.Envelope{Chain: c.ChainID(), Payer: a.authority(), Space: a.Payee}, grant: a.Grant}
+}
+
+// OpenWallet is Wallet and RememberIn.
 func (c *Client) OpenWallet(key chain.Signer, dir string) (*Wallet, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("make the wallet's folder: %w", err)
-	}
-	if err := c.trust.RememberIn(dir); err != nil {
+	if err := c.RememberIn(dir); err != nil {
 		return nil, err
 	}
 	return c.Wallet(key), nil
 }
 
+// RememberIn has the client keep the anchor's newer keys in a folder from one process to the next.
+func (c *Client) RememberIn(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return fmt.Errorf("make the wallet's folder: %w", err)
+	}
+	return c.trust.RememberIn(dir)
+}
+
 // Address returns that of the account which the wallet pays from.
-func (w *Wallet) Address() chain.Key { return w.payer.Account }
+func (w *Wallet) Address() chain.Key { return w.base.Payer.Account }
 
 // Pay pays an order, and waits until its outcome is proven that firm. Check the outcome's status, since an earlier release may have dropped it.
 //
@@ -83,9 +103,9 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 	} else if isNew {
 		order.Key = newID(w.client.nodes.Recently(ctx))
 	}
-	s, err := named(w.client.ChainID(), w.payer, order.Key, order.Placed)
+	s, err := named(w.base, order.Key, order.Placed)
 	if err == nil {
-		s.isNew, err = isNew, s.setSteps(steps)
+		s.isNew, s.hints.WithdrawsTo, err = isNew, order.withdrawsTo, s.setSteps(steps)
 	}
 	if err == nil && isNew && w.Placing != nil {
 		err = w.Placing(s.id)
@@ -94,7 +114,11 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 }
 
 func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
-	order.envelope.MaxFee = cmp.Or(w.MaxFee, math.MaxUint64)
+	order.envelope.MaxFee, order.opens = cmp.Or(w.MaxFee, math.MaxUint64), uint64(max(w.At.Unix(), 0))
+	order.hints.Grants = append(order.hints.Grants, w.grant)
+	if w.Sponsor != nil {
+		order.envelope.Sponsor, order.hints.Grants = new(w.Sponsor.authority()), append(order.hints.Grants, w.Sponsor.Grant)
+	}
 	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps, unblock: w.unblock}
 }
 
@@ -107,15 +131,11 @@ func (e *errand) carryOut(ctx context.Context) (Outcome, error) {
 	return found.Outcome, err
 }
 
-func (w *Wallet) sign(ctx context.Context, draft *tx.Draft) error {
-	signature, err := w.key.Sign(ctx, draft)
-	if err == nil {
-		err = draft.Add(signature)
+func (w *Wallet) sign(ctx context.Context, p *Proposal) error {
+	if err := p.gather(ctx, w.keys); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("the key did not sign: %w", err)
-	}
-	first, err := draft.Step(0)
+	first, err := p.draft.Step(0)
 	if err == nil && w.Sending != nil {
 		w.Sending(first)
 	}
@@ -126,7 +146,7 @@ func (w *Wallet) sign(ctx context.Context, draft *tx.Draft) error {
 // The outcome's State is Cancelled, or else Paid or Dropped if the cancel came too late. After an error the order may still pay.
 // The ledger can't tell a mistyped ID from an order that has not reached it, and cancels that too.
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
-	s, err := named(w.client.ChainID(), w.payer, order.Key, order.Placed)
+	s, err := named(w.base, order.Key, order.Placed)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -141,7 +161,7 @@ func (w *Wallet) cancel(ctx context.Context, order *subject) (Outcome, error) {
 
 // Do is Pay for a lasting order of any operations. It waits until that is final.
 func (w *Wallet) Do(ctx context.Context, id string, step tx.Step) (Outcome, error) {
-	s, err := lasting(w.client.ChainID(), w.payer, id)
+	s, err := lasting(w.base, id)
 	if err == nil {
 		err = s.setSteps([]tx.Step{step})
 	}
@@ -151,27 +171,32 @@ func (w *Wallet) Do(ctx context.Context, id string, step tx.Step) (Outcome, erro
 	return w.errand(s, s.steps).carryOut(ctx)
 }
 
-// Draft is the first half of Pay, for an order that is signed elsewhere. Client.Submit is the second, and must follow within tx.MaxLife.
-// The draft is nil if the order has ended.
-func (w *Wallet) Draft(ctx context.Context, order Order) (*tx.Draft, Outcome, error) {
+// Sign is the first half of Pay, for a transaction that goes to the chain in another way, such as by Client.Submit.
+// That must be within tx.MaxLife. The transaction is nil if the order has ended.
+func (w *Wallet) Sign(ctx context.Context, order Order) (*tx.Signed, Outcome, error) {
 	s, err := w.place(ctx, order)
 	if err != nil {
 		return nil, Outcome{}, err
 	}
-	e := w.errand(s, nil)
-	e.signer = nil
+	e := w.errand(s, s.steps)
+	e.keeps = true
 	found, err := e.run(ctx)
-	if err != nil || found.State != Unpaid {
+	if err != nil || !found.goesOn() {
 		return nil, found.Outcome, err
 	}
-	draft, err := w.client.draftOn(ctx, found.seen, s, s.steps)
-	return draft, found.Outcome, err
+	t, err := e.signed.Step(0)
+	return t, found.Outcome, err
 }
 
 // Show proves what has become of a payer's order, as of the anchor's checkpoint, and signs nothing.
 // It compares the order's terms if it has any. An order that is Unpaid may be on its way.
 func (c *Client) Show(ctx context.Context, payer chain.Key, order Order) (Outcome, error) {
-	s, err := named(c.ChainID(), tx.Authority{Account: payer}, order.Key, order.Placed)
+	return c.WalletAt(Access{Account: payer}).Show(ctx, order)
+}
+
+// Show is Client.Show for the wallet's orders, which are apart from the payer's own if its grant names a payee.
+func (w *Wallet) Show(ctx context.Context, order Order) (Outcome, error) {
+	s, err := named(w.base, order.Key, order.Placed)
 	if err == nil && (order.hasOneTransfer() || len(order.Transfers) > 0) {
 		var steps []tx.Step
 		if steps, err = order.steps(); err == nil {
@@ -183,7 +208,7 @@ func (c *Client) Show(ctx context.Context, payer chain.Key, order Order) (Outcom
 	if err != nil {
 		return Outcome{}, err
 	}
-	found, err := c.show(ctx, s)
+	found, err := w.client.show(ctx, s)
 	return found.Outcome, err
 }
 

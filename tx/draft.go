@@ -1,6 +1,7 @@
 package tx
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -55,6 +56,29 @@ func (d *Draft) fillIn(steps []Step) (err error) {
 	e.Root = d.tree.Root()
 	d.encoded = e.append(nil)
 	return nil
+}
+
+// Bytes returns the envelope and the steps, without signatures. The caller must not change them.
+func (d *Draft) Bytes() (envelope []byte, steps [][]byte) { return d.encoded, d.steps }
+
+// ParseDraft reads those, and refuses steps that are not just the envelope's.
+func ParseDraft(envelope []byte, encoded [][]byte) (*Draft, []Step, error) {
+	var e Envelope
+	r := &reader{rest: envelope}
+	r.envelope(&e)
+	steps := make([]Step, min(len(encoded), MaxSteps+1))
+	for i := 0; r.end() == nil && i < len(steps); i++ {
+		r = &reader{rest: encoded[i]}
+		r.step(&steps[i])
+	}
+	if r.err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrMalformed, r.err)
+	}
+	d, err := NewDraft(e, steps...)
+	if err == nil && (!bytes.Equal(d.encoded, envelope) || !slices.EqualFunc(d.steps, encoded, bytes.Equal)) {
+		return nil, nil, fmt.Errorf("%w: its steps are not the envelope's", ErrMalformed)
+	}
+	return d, steps, err
 }
 
 // Envelope returns the one that NewDraft has filled in. The caller must not change it.

@@ -35,6 +35,15 @@ func Passkey(public *ecdsa.PublicKey) (Keyholder, error) {
 	return Keyholder{PasskeyEven + Scheme(point[len(point)-1]%2), chain.Key(point[1:])}, nil
 }
 
+// Passkey undoes the function of that name.
+func (k Keyholder) Passkey() (*ecdsa.PublicKey, error) {
+	x, y := elliptic.UnmarshalCompressed(elliptic.P256(), append([]byte{byte(k.Scheme)}, k.Key[:]...))
+	if x == nil {
+		return nil, errors.New("it is no point of P-256")
+	}
+	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), slices.Concat([]byte{4}, k.Key[:], y.FillBytes(make([]byte, 32))))
+}
+
 func (s *Signature) checkSize() error {
 	if size := len(s.AuthenticatorData) + len(s.ClientDataJSON); size > MaxPasskeyData {
 		return fmt.Errorf("a passkey's data has %d bytes, over the limit of %d", size, MaxPasskeyData)
@@ -58,11 +67,7 @@ func (s *Signature) verifyPasskey(challenge chain.Hash) error {
 	if !bytes.HasPrefix(s.ClientDataJSON, []byte(beginning)) {
 		return errors.New("its client data is not that of an assertion of the envelope's hash")
 	}
-	x, y := elliptic.UnmarshalCompressed(elliptic.P256(), append([]byte{byte(s.By.Scheme)}, s.By.Key[:]...))
-	if x == nil {
-		return errors.New("it is no point of P-256")
-	}
-	public, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), slices.Concat([]byte{4}, s.By.Key[:], y.FillBytes(make([]byte, 32))))
+	public, err := s.By.Passkey()
 	if err != nil {
 		return err
 	}

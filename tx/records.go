@@ -87,6 +87,14 @@ type Granted struct {
 // Held returns what is left of the grant's hold.
 func (g Granted) Held() uint64 { return g.Hold() - min(g.Hold(), g.Spent) }
 
+// Left returns what a transaction with some since may still spend under the grant.
+func (g Granted) Left(since uint64) uint64 {
+	if since > g.End {
+		return 0
+	}
+	return g.Amount - g.At(since).Spent
+}
+
 // At returns the grant as a transaction with some since finds it. An earlier period never comes back.
 func (g Granted) At(since uint64) Granted {
 	if g.Period > 0 && since/g.Period > g.Latest {

@@ -1,6 +1,7 @@
 package tx
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -48,6 +49,18 @@ func (r *reader) signatures(into []Signature, of Keyholders) []Signature {
 	return into
 }
 
+// Verify checks one signature of an envelope's hash.
+func (s *Signature) Verify(v chain.Verifier, hash chain.Hash) error {
+	if s.By.Scheme != Ed25519 {
+		if err := cmp.Or(s.checkSize(), s.verifyPasskey(hash)); err != nil {
+			return fmt.Errorf("%w: passkey %s: %w", ErrForged, s.By.Key, err)
+		}
+	} else if !v.Verify(chain.Claim{Key: s.By.Key, Digest: hash, Signature: s.Value}) {
+		return fmt.Errorf("%w: that of %s", ErrForged, s.By.Key)
+	}
+	return nil
+}
+
 // Verify checks all the signatures. The ledger decides whether their keyholders may sign.
 func (t *Signed) Verify(v chain.Verifier) error {
 	claims := t.AppendClaims(nil)
@@ -71,8 +84,8 @@ func (t *Signed) AppendClaims(claims []chain.Claim) []chain.Claim {
 func (t *Signed) VerifyPasskeys() error {
 	for i := range t.signatures {
 		if s := &t.signatures[i]; s.By.Scheme != Ed25519 {
-			if err := s.verifyPasskey(t.hash); err != nil {
-				return fmt.Errorf("%w: passkey %s: %w", ErrForged, s.By.Key, err)
+			if err := s.Verify(nil, t.hash); err != nil {
+				return err
 			}
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"harbor.example/kestrel/chain"
 )
@@ -36,6 +39,24 @@ func (r Reference) Short() (n uint64, fits bool) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(r[24:]), true
+}
+
+// TextReference returns the reference that holds up to 32 bytes of printable text, followed by zeros.
+func TextReference(text string) (r Reference, _ error) {
+	copy(r[:], text)
+	if read, _ := r.Text(); read != text {
+		return Reference{}, fmt.Errorf("the reference %.40q is not printable text of at most %d bytes", text, len(r))
+	}
+	return r, nil
+}
+
+// Text returns the text that the reference holds, if it does.
+func (r Reference) Text() (string, bool) {
+	text := strings.TrimRight(string(r[:]), "\x00")
+	if text == "" || !utf8.ValidString(text) || strings.ContainsFunc(text, func(c rune) bool { return !unicode.IsPrint(c) }) {
+		return "", false
+	}
+	return text, true
 }
 
 // MarshalText writes hex.

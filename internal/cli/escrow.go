@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/keys"
 )
@@ -117,8 +118,8 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	}
 	rows := newTable()
 	rows.add("opening", number(e.Opening))
-	rows.add("deposited", grouped(e.Deposited))
-	rows.add("claimed", grouped(e.Claimed))
+	rows.add("deposited", sheet.Grouped(e.Deposited))
+	rows.add("claimed", sheet.Grouped(e.Claimed))
 	rows.add("balance", number(e.Supply.Total))
 	rows.add("movements", fmt.Sprintf("%s confirmed, and %s more waiting", number(e.Supply.Movements), number(e.Unconfirmed)))
 	rows.add("may leave now", fmt.Sprintf("%s of %s an hour", number(e.OutflowRoom), number(e.MaxOutflow)))

@@ -22,14 +22,7 @@ func (n *number) UnmarshalText(text []byte) error {
 	return err
 }
 
-func (n number) String() string { return grouped(strconv.FormatUint(uint64(n), 10)) }
-
-func grouped(digits string) string {
-	if len(digits) <= 3 {
-		return digits
-	}
-	return grouped(digits[:len(digits)-3]) + "," + digits[len(digits)-3:]
-}
+func (n number) String() string { return sheet.Grouped(strconv.FormatUint(uint64(n), 10)) }
 
 // A table prints rows in aligned columns when it is flushed.
 type table struct{ *tabwriter.Writer }

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/keys"
 )
@@ -22,6 +23,16 @@ type walletCommand struct {
 	Pending    walletPendingCommand    `cmd:"" help:"List the orders whose outcome no command has printed, and the open payrolls."`
 	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
 	Rest       walletRestCommand       `cmd:"" help:"Correct a payroll: cancel it, and pay the rows of a new sheet that have not paid."`
+	Request    walletRequestCommand    `cmd:"" help:"Ask for a payment, by a link or a QR code."`
+	Checkout   walletCheckoutCommand   `cmd:"" help:"Pay a request's link. Run again, it pays nothing more."`
+	Await      walletAwaitCommand      `cmd:"" help:"Wait until a request is paid and final. It needs no key."`
+	Control    walletControlCommand    `cmd:"" help:"Hand an account over to other keys, such as any 2 of 3. Its address stays."`
+	Grant      walletGrantCommand      `cmd:"" help:"Make, end and list an account's grants: limits, subscriptions and holds."`
+	Pull       walletPullCommand       `cmd:"" help:"As a merchant, take a payment under a subscription."`
+	Capture    walletCaptureCommand    `cmd:"" help:"As a merchant, take a payment from a hold, and free the rest."`
+	Release    walletReleaseCommand    `cmd:"" help:"Give up a hold or another grant that your key has."`
+	Sign       walletSignCommand       `cmd:"" help:"Read a proposal in words, and approve it. It needs no network."`
+	Send       walletSendCommand       `cmd:"" help:"Send a proposal that has all its signatures. It needs no key."`
 	Migrate    walletMigrateCommand    `cmd:"" help:"Move a key on from an earlier release, so that none of its old debts pays again."`
 	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
 	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
@@ -42,6 +53,25 @@ func (f *walletFlags) key() (*keys.Private, error) {
 	return keyfile.Open(f.Key, func() (string, error) {
 		return readPassphrase(f.PassphraseFile, "--passphrase-file", "Passphrase: ")
 	})
+}
+
+// openKeys returns the wallet's own, and then some others that have the same passphrase or none, or whose own is typed.
+func (f *walletFlags) openKeys(others []string) (all []client.Key, _ error) {
+	own, err := f.key()
+	if err != nil {
+		return nil, err
+	}
+	all = append(all, client.Held(own))
+	for _, path := range others {
+		key, err := keyfile.Open(path, func() (string, error) {
+			return readPassphrase(f.PassphraseFile, "--passphrase-file", "Passphrase of "+path+": ")
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, client.Held(key))
+	}
+	return all, nil
 }
 
 func (f *walletFlags) public() (chain.Key, error) {

@@ -30,7 +30,7 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		reserved, err := reservedBy(ctx, nodes, address, account.Final)
+		reserved, err := reservedBy(ctx, nodes, address, &account.Final)
 		if err != nil {
 			return err
 		}
@@ -54,8 +54,8 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	})
 }
 
-// reservedBy returns what an account's open payrolls and grants hold besides its final balance.
-func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, final chain.Account) (uint64, error) {
+// reservedBy returns what an account's open payrolls and grants hold besides its final balance, which it takes from the same proof.
+func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, final *chain.Account) (uint64, error) {
 	if !final.NoPlain() {
 		return 0, nil
 	}
@@ -63,6 +63,7 @@ func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, fi
 	if err != nil {
 		return 0, err
 	}
+	*final = view.Account
 	return view.Reserved()
 }
 
@@ -155,7 +156,7 @@ func printHistory(address chain.Key, page client.Page, whole bool) error {
 	for _, outcome := range outcomes {
 		p := outcome.Payment
 		amount, other := historyCells(address, outcome)
-		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, reference(transferOf(p).Reference), clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
+		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, reference(transferOf(p).Reference).inWords(), clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
 	if len(outcomes) == 0 && page.More {
 		fmt.Println("This page has only payments to the account that never paid, which are left out.")

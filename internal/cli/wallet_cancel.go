@@ -11,10 +11,11 @@ import (
 )
 
 type walletCancelCommand struct {
-	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name   string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
-	Placed *moment  `placeholder:"TIME" help:"The date that they were given with --placed, if that was on another device."`
-	payerFlags
+	Orders   []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
+	Name     string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
+	Placed   *moment  `placeholder:"TIME" help:"The date that they were given with --placed, if that was on another device."`
+	Proposal string   `type:"path" placeholder:"FILE" help:"Cancel the order of this proposal, whoever has signed it."`
+	signerFlags
 }
 
 // A cancel is one order's or payroll's.
@@ -37,8 +38,12 @@ type cancelTally struct {
 }
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
-	if len(c.Orders) == 0 && c.Name == "" {
+	if c.Proposal != "" {
+		return c.cancelProposal(ctx)
+	} else if len(c.Orders) == 0 && c.Name == "" {
 		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
+	} else if c.Unsigned != "" && len(c.Orders)+min(len(c.Name), 1) > 1 {
+		return errors.New("a proposal cancels one order, so give only one with --unsigned")
 	}
 	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
 		ids := slices.Clone(c.Orders)

@@ -34,7 +34,7 @@ type orderFlags struct {
 	ID     *string `help:"The order's ID: one from 'wallet id', or your own, such as an invoice's. The same --id, with the same --placed or none, never pays twice."`
 	Placed *moment `placeholder:"TIME" help:"The date of an order with your own --id, or of a payroll, such as 2027-01-31T09:00:00Z. Every repeat must give the same."`
 	AsRead bool    `help:"Accept a new payee with no checksum, since every digit has been checked, or a file that has two readings, as the preview reads it."`
-	payerFlags
+	signerFlags
 }
 
 type walletPayCommand struct {
@@ -55,7 +55,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	case c.File != "" && (c.To != nil || c.Reference != nil || c.ID != nil):
 		return errors.New("--file takes no payee, amount, --reference or --id")
 	case c.File != "":
-		run := payrollRun{path: c.File, placed: given(c.Placed).Time, asRead: c.AsRead, payrollFlags: c.payrollFlags, payerFlags: &c.payerFlags}
+		run := payrollRun{path: c.File, placed: given(c.Placed).Time, asRead: c.AsRead, payrollFlags: c.payrollFlags, signerFlags: &c.signerFlags}
 		return run.start(ctx, run.pay)
 	case c.Amount == nil:
 		return errors.New("give a payee and an amount, or --file")

@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 // payerFlags are those of the commands that deal with the key's orders.
@@ -29,40 +30,86 @@ type payer struct {
 	record record
 }
 
-// An onlooker stands for the key in a command that signs nothing, which so needs no passphrase.
-type onlooker chain.Key
+// accountFlags are those of a command that may be about another account than the key's.
+type accountFlags struct {
+	Account *keys.Address `group:"Who signs" placeholder:"ADDRESS" help:"The account, if its address is not the key's."`
+	payerFlags
+}
 
-func (o onlooker) Public() chain.Key             { return chain.Key(o) }
-func (onlooker) Sign(chain.Hash) chain.Signature { panic("this command signs nothing") }
+// signerFlags are those of the commands that sign.
+type signerFlags struct {
+	Grant        string        `group:"Who signs" placeholder:"NAME" help:"Sign under this grant of the account's, and not as its controller."`
+	Sponsor      *keys.Address `group:"Who signs" placeholder:"ADDRESS" help:"An account that signs too, and pays the fee."`
+	SponsorGrant string        `group:"Who signs" placeholder:"NAME" help:"The grant under which the sponsor signs."`
+	Cosigner     []string      `group:"Who signs" type:"path" sep:"none" placeholder:"FILE" help:"Sign with this key file too. It may be repeated."`
+	Unsigned     string        `group:"Who signs" type:"path" placeholder:"FILE" help:"Sign nothing, and write a proposal for 'wallet sign' and 'wallet send'."`
+	At           *moment       `group:"Who signs" placeholder:"TIME" help:"When the proposal is to be sent, if not within 20 minutes. It needs your own --id, and no date."`
+	MaxFee       *number       `group:"Who signs" placeholder:"N" help:"The most that the transaction may cost (default: the fees in force)."`
+	accountFlags
+
+	// payee is the grant's, for a command that is the payee's own.
+	payee chain.Key
+}
 
 func (f *payerFlags) usePayer(ctx context.Context, signs bool, run func(context.Context, *payer) error) error {
-	address, err := f.public()
-	var key chain.Signer = onlooker(address)
-	if err == nil && signs {
-		key, err = f.key()
+	return (&accountFlags{payerFlags: *f}).usePayer(ctx, signs, run)
+}
+
+func (f *accountFlags) usePayer(ctx context.Context, signs bool, run func(context.Context, *payer) error) error {
+	return (&signerFlags{accountFlags: *f}).usePayer(ctx, signs, run)
+}
+
+// usePayer opens no key for a command that signs nothing, which so needs no passphrase.
+func (f *signerFlags) usePayer(ctx context.Context, signs bool, run func(context.Context, *payer) error) error {
+	account, err := f.address(f.Account)
+	var signers []client.Key
+	if err = cmp.Or(err, f.check()); err == nil && signs && f.Unsigned == "" {
+		signers, err = f.openKeys(f.Cosigner)
 	}
 	if err != nil {
 		return err
 	}
-	keyPath, err := filepath.EvalSymlinks(f.Key) // every link to a key leads to one record
-	if err != nil {
-		return err
+	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
+		w := nodes.WalletAt(client.Access{Account: account, Grant: f.Grant, Payee: f.payee}, signers...)
+		if w.At, w.MaxFee = given(f.At).Time, uint64(given(f.MaxFee)); f.Sponsor != nil {
+			w.Sponsor = &client.Access{Account: chain.Key(*f.Sponsor), Grant: f.SponsorGrant}
+		}
+		dir, err := f.openRecord(nodes)
+		if err != nil {
+			return err
+		}
+		return f.propose(run(ctx, &payer{w, nodes, record{dir, nodes.ChainID(), account}}))
+	})
+}
+
+func (f *signerFlags) check() error {
+	switch {
+	case f.SponsorGrant != "" && f.Sponsor == nil:
+		return errors.New("--sponsor-grant needs a --sponsor")
+	case f.At != nil && f.Unsigned == "":
+		return errors.New("--at needs --unsigned, since nothing can be sent before then")
+	case f.Unsigned != "" && f.Cosigner != nil:
+		return errors.New("--unsigned signs nothing, so it takes no --cosigner")
+	case f.MaxFee != nil && *f.MaxFee == 0:
+		return errors.New("--max-fee must be at least 1")
+	}
+	return nil
+}
+
+// openRecord returns the record's folder, or nothing if the wallet keeps none.
+func (f *payerFlags) openRecord(nodes *client.Client) (string, error) {
+	keyPath, noKey := filepath.EvalSymlinks(f.Key) // every link to a key leads to one record
+	if f.NoRecord || noKey != nil && f.Record == "" {
+		return "", nil
 	}
 	dir := cmp.Or(f.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record"))
-	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
-		p := &payer{nodes.Wallet(key), nodes, record{chainID: nodes.ChainID(), payer: address}}
-		if f.NoRecord {
-			return run(ctx, p)
+	// A key in a folder that takes no files can still pay whatever has an ID.
+	if err := nodes.RememberIn(dir); err != nil {
+		if _, missing := os.Stat(dir); missing == nil || f.Record != "" {
+			return "", fmt.Errorf("%w; name another with --record", err)
 		}
-		// A key in a folder that takes no files can still pay whatever has an ID.
-		if _, err := nodes.OpenWallet(key, dir); err != nil {
-			if _, missing := os.Stat(dir); missing == nil || f.Record != "" {
-				return fmt.Errorf("%w; name another with --record", err)
-			}
-		}
-		p.record.dir = dir
-		return run(ctx, p)
-	})
+	}
+	return dir, nil
 }
 
 // A moment is a time as a user typed it.

@@ -38,7 +38,7 @@ type payrollFlags struct {
 // A payrollRun is one command's work on a sheet.
 type payrollRun struct {
 	payrollFlags
-	*payerFlags
+	*signerFlags
 	path   string
 	placed time.Time
 	asRead bool

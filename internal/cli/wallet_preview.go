@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,7 @@ func (r *payrollRun) settle(ctx context.Context, d *doubt) error {
 	if !r.asks() || d.settle == nil {
 		return fmt.Errorf("%s\nNothing was sent. %s", d.what, d.advice)
 	}
-	answer, err := r.prompt(ctx, fmt.Sprintf("Careful: %s.\n%s", plainText(d.what), d.question), d.answers...)
+	answer, err := prompt(ctx, r.typed, fmt.Sprintf("Careful: %s.\n%s", plainText(d.what), d.question), d.answers...)
 	if err == nil {
 		d.settle(answer)
 	}
@@ -137,17 +138,17 @@ func (r *payrollRun) settle(ctx context.Context, d *doubt) error {
 
 func (r *payrollRun) confirm(ctx context.Context, question string) (err error) {
 	if r.asks() {
-		_, err = r.prompt(ctx, question, "yes")
+		_, err = prompt(ctx, r.typed, question, "yes")
 	}
 	return err
 }
 
 // prompt returns one of the answers, which may be cut short. Anything else stops the command.
-func (r *payrollRun) prompt(ctx context.Context, question string, answers ...choice) (choice, error) {
+func prompt(ctx context.Context, typed *bufio.Reader, question string, answers ...choice) (choice, error) {
 	fmt.Fprintf(os.Stderr, "%s Type %s, or Enter to stop: ", question, strings.ReplaceAll(strings.Trim(fmt.Sprint(answers), "[]"), " ", " or "))
 	lines := make(chan string, 1)
 	go func() {
-		line, _ := r.typed.ReadString('\n') // the end of the input is no answer
+		line, _ := typed.ReadString('\n') // the end of the input is no answer
 		lines <- strings.ToLower(strings.TrimSpace(line))
 	}()
 	select {

@@ -147,7 +147,7 @@ func (f *walletFlags) printOutcome(o shownOutcome) error {
 	for _, t := range o.Transfers {
 		rows.add("  to", t.To)
 		rows.add("  amount", number(t.Amount))
-		rows.add("  reference", reference(t.Reference))
+		rows.add("  reference", reference(t.Reference).inWords())
 	}
 	if o.Fee > 0 {
 		rows.add("  fee", number(o.Fee))

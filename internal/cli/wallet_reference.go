@@ -2,6 +2,7 @@ package cli
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -23,6 +24,14 @@ func (r *reference) read(text string, readNumber func(string) (uint64, error)) e
 	short, err := readNumber(text)
 	*r = reference(tx.ShortReference(short))
 	return err
+}
+
+// inWords is String, unless the reference holds a text.
+func (r reference) inWords() string {
+	if text, isText := tx.Reference(r).Text(); isText {
+		return strconv.Quote(text)
+	}
+	return r.String()
 }
 
 func (r reference) String() string {

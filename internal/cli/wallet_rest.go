@@ -16,13 +16,13 @@ type walletRestCommand struct {
 	Yes        bool    `short:"y" help:"Ask nothing, as without a terminal."`
 	AsRead     bool    `help:"Accept a file that has two readings, or a new payee with no checksum."`
 	Duplicates *choice `enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
-	payerFlags
+	signerFlags
 }
 
 func (c *walletRestCommand) Run(ctx context.Context) error {
 	// The rows are those of the payroll itself, so they are not compared with the key's payments.
 	flags := payrollFlags{Name: c.Name, Yes: c.Yes, Duplicates: c.Duplicates, Repeated: new(payThem)}
-	run := payrollRun{path: c.File, placed: given(c.Placed).Time, asRead: c.AsRead, payrollFlags: flags, payerFlags: &c.payerFlags}
+	run := payrollRun{path: c.File, placed: given(c.Placed).Time, asRead: c.AsRead, payrollFlags: flags, signerFlags: &c.signerFlags}
 	return run.start(ctx, run.payRest)
 }
 

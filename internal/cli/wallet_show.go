@@ -89,7 +89,7 @@ func (p *payer) closeNote(n *note, o shownOrder) error {
 type walletShowCommand struct {
 	ID     string  `arg:"" help:"The order's ID, or the payroll's name."`
 	Placed *moment `placeholder:"TIME" help:"The date that the order was given with --placed."`
-	payerFlags
+	accountFlags
 }
 
 func (c *walletShowCommand) Run(ctx context.Context) error {
@@ -135,7 +135,7 @@ func (p *payer) noteOf(id string, placed *moment) (_ *note, noted bool, _ error)
 	return &note{ID: client.PlainID(id), Placed: given(placed).Time}, false, err
 }
 
-type walletPendingCommand struct{ payerFlags }
+type walletPendingCommand struct{ accountFlags }
 
 func (c *walletPendingCommand) Run(ctx context.Context) error {
 	return c.usePayer(ctx, false, func(ctx context.Context, p *payer) error {

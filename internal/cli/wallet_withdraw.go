@@ -21,11 +21,13 @@ type walletWithdrawCommand struct {
 }
 
 func (c *walletWithdrawCommand) Run(ctx context.Context) error {
-	own, err := c.public()
-	if err != nil {
-		return err
-	}
-	if c.To == nil {
+	if c.To == nil && c.Account != nil {
+		return errors.New("give --to with --account, since the key of the account's address may no longer be yours")
+	} else if c.To == nil {
+		own, err := c.public()
+		if err != nil {
+			return err
+		}
 		c.To = new(keys.Payee)
 		if err := c.To.UnmarshalText([]byte(keys.FormatAddress(own))); err != nil {
 			return err

@@ -41,3 +41,11 @@ func whole(typed, plain string) (uint64, error) {
 	}
 	return value, nil
 }
+
+// Grouped puts commas between the thousands of a whole number's digits.
+func Grouped(digits string) string {
+	if len(digits) <= 3 {
+		return digits
+	}
+	return Grouped(digits[:len(digits)-3]) + "," + digits[len(digits)-3:]
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"image"
+	"image/draw"
+	"image/png"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/boombuler/barcode"
+
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/sheet"
+	"harbor.example/kestrel/keys"
+)
+
+// A share is another payee's part, as ADDRESS=AMOUNT.
+type share client.Share
+
+func (s *share) UnmarshalText(text []byte) (err error) {
+	address, amount, found := strings.Cut(string(text), "=")
+	if !found {
+		return fmt.Errorf("%q is not ADDRESS=AMOUNT", text)
+	} else if s.To, err = keys.ParseAddress(address); err != nil {
+		return err
+	}
+	s.Amount, err = sheet.Whole(amount)
+	return err
+}
+
+type walletRequestCommand struct {
+	Amount    number      `arg:"" help:"Whole units, for the payee."`
+	To        *keys.Payee `placeholder:"ADDRESS" help:"The payee, if not the wallet's own address."`
+	ID        string      `help:"Your own ID for the debt, such as its basket's (default: a random one). One account pays one ID once."`
+	Reference string      `placeholder:"TEXT" help:"Up to 32 bytes that the payer and each payee see."`
+	Share     []share     `sep:"none" placeholder:"ADDRESS=AMOUNT" help:"Pay this to another on top, in the same transaction. It may be repeated."`
+	Until     *moment     `placeholder:"TIME" help:"When wallets stop paying it, such as 2027-01-31T09:00:00Z."`
+	QR        string      `name:"qr" type:"path" placeholder:"FILE.png" help:"Write the link as a QR code too."`
+	walletFlags
+	chainFlags
+}
+
+func (c *walletRequestCommand) Run(ctx context.Context) error {
+	r := client.Request{
+		Amount: uint64(c.Amount), ID: cmp.Or(client.PlainID(c.ID), strings.ToLower(rand.Text())), Reference: c.Reference,
+		Made: time.Now(), Expires: given(c.Until).Time,
+	}
+	for _, s := range c.Share {
+		r.Shares = append(r.Shares, client.Share(s))
+	}
+	return c.use(ctx, false, func(_ context.Context, nodes *client.Client) (err error) {
+		if r.Chain = nodes.ChainID(); c.To == nil {
+			r.To, err = c.public()
+		} else {
+			r.To, err = c.To.Key(keys.AsRead(false))
+		}
+		if err != nil {
+			return err
+		}
+		link, err := r.Link()
+		if err == nil && c.QR != "" {
+			err = writeQR(c.QR, &r)
+		}
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return printJSON(map[string]string{"link": link, "id": r.ID})
+		}
+		_, err = fmt.Println(link)
+		return err
+	})
+}
+
+func writeQR(path string, r *client.Request) error {
+	const pixels, margin = 8, 4 // for each module, and in modules as the standard asks
+	if !strings.HasSuffix(strings.ToLower(path), ".png") {
+		return errors.New("--qr writes a PNG file, so give a name that ends in .png")
+	}
+	code, err := r.QR()
+	if err != nil {
+		return err
+	}
+	side := pixels * code.Bounds().Dx()
+	if code, err = barcode.Scale(code, side, side); err != nil {
+		return err
+	}
+	page := image.NewGray(code.Bounds().Inset(-margin * pixels))
+	draw.Draw(page, page.Bounds(), image.White, image.Point{}, draw.Src)
+	draw.Draw(page, code.Bounds(), code, image.Point{}, draw.Src)
+	var file bytes.Buffer
+	if err := png.Encode(&file, page); err != nil {
+		return err
+	}
+	return os.WriteFile(path, file.Bytes(), 0o644)
+}
+
+type walletCheckoutCommand struct {
+	Link string `arg:"" help:"A payment request, which begins with kestrel: and needs quotes in a shell."`
+	consentFlags
+	signerFlags
+}
+
+func (c *walletCheckoutCommand) Run(ctx context.Context) error {
+	r, err := client.ParseRequest(c.Link)
+	if err != nil {
+		return printable(err)
+	}
+	c.Yes = c.Yes || c.Unsigned != "" // its approvers are asked
+	if err := c.consent(ctx, r.Words()); err != nil || c.DryRun {
+		return err
+	}
+	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
+		outcome, err := p.PayRequest(ctx, r, client.Final)
+		if err != nil {
+			return err
+		}
+		order, _ := r.Order() // it has paid
+		return c.reportPaid(outcome, p.Address(), order.Transfers)
+	})
+}
+
+type walletAwaitCommand struct {
+	Link string `arg:"" help:"A payment request, as 'wallet request' printed it."`
+	walletFlags
+	chainFlags
+}
+
+func (c *walletAwaitCommand) Run(ctx context.Context) error {
+	r, err := client.ParseRequest(c.Link)
+	if err != nil {
+		return printable(err)
+	}
+	return c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
+		outcome, err := nodes.AwaitRequest(ctx, r)
+		if err != nil {
+			return err
+		}
+		return c.reportOutcome(show(outcome))
+	})
+}
