@@ -71,3 +71,9 @@ type Equivocation struct {
 	First     Vote `json:"first"`
 	Second    Vote `json:"second"`
 }
+
+// Holds reports that the evidence proves what it says.
+func (e *Equivocation) Holds(chainID Hash, v Verifier) bool {
+	return e.First.Position == e.Second.Position && e.First.Value != e.Second.Value &&
+		len(v.Forged([]Claim{e.First.Claim(chainID, e.Validator), e.Second.Claim(chainID, e.Validator)})) == 0
+}

@@ -29,6 +29,10 @@ The keyless member is a real row of the set, sorted in by its stake. A field bes
 | A restore stops between the list and the reset. | They are two commands, and each is decided from the log's state. |
 | "Two-thirds of the stake is shared" no longer showed that an old set's liars were no quorum. | The shares are of the whole stake, and the bar is the old set's quorum. |
 
+## Signing twice
+
+Removing such a key was rejected, since a mass restore can make many honest keys sign twice, and removal lowers the whole stake. Suspension is safe for any number. But listing as many as the set could bear would leave it no margin, so they are listed all together or not at all. The first version asked only whether the set under that list had a quorum. A list of everyone is ignored, so the answer was yes, and that list then kept every other suspension out. `TestEvidenceAgainstEveryKeyStopsNothing`
+
 ## Wrong guesses
 
 - **That witnesses need only be heard before the rescue.** A poll counts for 10 s. In that time its node can answer another anchor's roll call, so the two-history story still worked with no liar. The rule that holds has no timing in it: witnesses must have *saved* the rescue before its fork has a final block. `TestARescueIsFinalOnlyOnceWitnessesHaveSavedIt`

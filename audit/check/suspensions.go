@@ -42,7 +42,11 @@ func (a *audit) checkSuspensions() {
 func (a *audit) checkSuspension(index int, s spec.Suspension) {
 	a.count("suspensions")
 	node, at := slices.Index(a.Nodes, s.Key), a.Log[index].Seen
-	if a.FaultsKnown && node >= 0 && !a.harmed(node, at-toBeAble, at) && a.nextPoll(node, at).Voting {
+	if s.Cause == "signed_twice" {
+		if a.count("suspensions for signing twice"); !a.lied(s.Key, at) {
+			a.violate(Agreement, "entry %d says that node %d, which is honest, has signed twice", index, node)
+		}
+	} else if a.FaultsKnown && node >= 0 && !a.lied(s.Key, at) && !a.harmed(node, at-toBeAble, at) && a.nextPoll(node, at).Voting {
 		a.violate(Renewals, "entry %d suspends node %d, which was under no fault and voted", index, node)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	NeedSupply Need = "supply"
 	// NeedRevocation asks the log to keep the mark of an API key that the server has revoked. The request holds it in place of a record.
 	NeedRevocation Need = "revocation"
+	// NeedEvidence asks the log to keep proof that a validator has signed twice.
+	NeedEvidence Need = "evidence"
 )
 
 // A Request is signed by the node's key, and so needs no token. It has no answer but what the log then shows.
@@ -30,8 +32,10 @@ type Request struct {
 	Record chain.Hash `json:"record"`
 	Listed chain.Hash `json:"listed"`
 	Progress
-	Supply    chain.Supply    `json:"supply,omitzero"`
-	Signature chain.Signature `json:"signature"`
+	Supply chain.Supply `json:"supply,omitzero"`
+	// Evidence speaks for itself, so the signature does not cover it.
+	Evidence  *chain.Equivocation `json:"evidence,omitempty"`
+	Signature chain.Signature     `json:"signature"`
 }
 
 // Progress is how far the asker has seen the chain get. A request for a fork lapses once the log passes

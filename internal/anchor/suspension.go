@@ -28,6 +28,8 @@ const (
 	Unable Cause = "unable"
 	// Lost says that it was silent when no quorum was left.
 	Lost Cause = "lost"
+	// SignedTwice says that the log holds evidence against it.
+	SignedTwice Cause = "signed_twice"
 )
 
 // A Suspension keeps a key out of the set. The key keeps its stake and its seat.
@@ -71,6 +73,8 @@ func (c Cause) Meaning() string {
 		return "its node could not vote for suspend_after"
 	case Lost:
 		return "the anchor did not hear its node when no quorum was left"
+	case SignedTwice:
+		return "it has signed two values at one position"
 	}
 	return fmt.Sprintf("the anchor lists it as %.40q", c)
 }

@@ -1,6 +1,7 @@
 package anchor_test
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"testing"
@@ -8,7 +9,9 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 func (w *world) listOf(validators ...int) (list anchor.Suspensions) {
@@ -134,5 +137,37 @@ func TestWitnessesShareAThirtiethWithEveryQuorum(t *testing.T) {
 				t.Fatalf("with %d suspended, the quorum %b misses the witnesses %b", listed, q, witnesses[i])
 			}
 		}
+	}
+}
+
+func TestTheAnchorLogsOnlyTrueEvidenceAndOnlyOnce(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	for version := release.FirstProtocol + 1; version <= release.Suspensions; version++ {
+		w.ChangeRules(w.log, w.now, chain.Settings{"protocol": fmt.Sprint(version)})
+	}
+	vote := func(signer int, height chain.Height, value byte) chain.Vote {
+		ballot := chain.Ballot{Position: chain.Position{Height: height, Step: chain.Prevote}, Value: chain.Hash{value}}
+		return chain.Vote{Ballot: ballot, Signature: w.Key(signer).Sign(ballot.Digest(w.ID))}
+	}
+	post := func(evidence *chain.Equivocation) (authority.Request, error) {
+		stranger := w.Key(9)
+		return authority.CheckRequest(w.ID, verifier, anchortest.Signed(w.ID, stranger, anchor.Request{Need: anchor.NeedEvidence, Key: stranger.Public(), Evidence: evidence}))
+	}
+	against := func(accused int, first, second chain.Vote) *chain.Equivocation {
+		return &chain.Equivocation{Validator: w.Key(accused).Public(), First: first, Second: second}
+	}
+	for _, bad := range []*chain.Equivocation{
+		nil, against(0, vote(0, 1, 1), vote(0, 1, 1)), against(0, vote(0, 1, 1), vote(0, 2, 2)), against(0, vote(0, 1, 1), vote(1, 1, 2)),
+	} {
+		_, err := post(bad)
+		wantError(t, err, "evidence must be")
+	}
+	good, noStake := must.Get(post(against(0, vote(0, 1, 1), vote(0, 1, 2)))), must.Get(post(against(5, vote(5, 1, 1), vote(5, 1, 2))))
+	change := w.authority.DraftRequests(w.now, good, noStake, good)
+	if len(change.Entries) != 1 {
+		t.Fatalf("the anchor logs %d entries", len(change.Entries))
+	}
+	if w.Write(w.log, w.now, change.Entries[0]); !w.log.HasSignedTwice(w.Key(0).Public()) || w.authority.DraftRequests(w.now, good) != nil {
+		t.Fatal("the log lacks the evidence, or takes it again")
 	}
 }

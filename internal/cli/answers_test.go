@@ -81,6 +81,7 @@ func TestStatusNoticesWhatTheChainHides(t *testing.T) {
 
 	net.SignTwice(4, func() bool { out, _, _ := s.run("status"); return strings.Contains(out, "signed twice") })
 	s.fails("status --check", "signed twice", "--acknowledge")
+	s.eventually("status", "is suspended, since it has signed two values")
 	devnettest.Eventually(t, "the warning end", func() bool { // the last votes may still be on their way
 		s.says("status --acknowledge --home "+first, "Acknowledged")
 		_, _, err := s.run("status", "--check")

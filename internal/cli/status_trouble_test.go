@@ -94,4 +94,7 @@ func TestAValidatorThatSignedTwiceWhileItsNodeWasDownIsTold(t *testing.T) {
 	must.Pass(t, net.Start(1))
 	s.eventually("status --home "+culprit.Home, "This node's own key has signed twice")
 	s.awaitMetric(culprit.API, `kestrel_warning{code="double_signing"} 1`)
+	s.eventually("status --home "+culprit.Home, "That is for good")
+	s.awaitMetric(culprit.API, `kestrel_warning{code="suspended"} 1`)
+	s.awaitMetric(net.URLs[0], `kestrel_suspended_validators 1`)
 }

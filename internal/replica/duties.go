@@ -124,7 +124,7 @@ func (r *Replica) joinDuties() {
 		Basis: r.basis, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Proposals: r.proposals, Spread: r.spread, Height: &r.Height, Permit: &r.Permit,
 		Checks: &r.Checks, Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
-		Propose: &r.Propose, Judge: &r.Judge, Accuse: cfg.Observer.Equivocated, Decided: cfg.Observer.Decided,
+		Propose: &r.Propose, Judge: &r.Judge, Accuse: cfg.Observer.Equivocated, Request: r.request, Decided: cfg.Observer.Decided,
 	}
 	r.Forks.Config = forks.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Copy: r.anchorLog, BlockLog: r.blockLog, Signing: r.signing,

@@ -23,7 +23,11 @@ func TestALargeSetInWhichOneSignsTwice(t *testing.T) {
 	p := site.connect(t, net, 0, net.URLs[:3]...)
 	net.SignTwice(149, func() bool {
 		_, overview := fetch(net.Context, net.URLs[0]+"/v1/overview")
-		return read[struct{ Evidence int }](overview).Evidence > 0
+		seen := read[struct {
+			Evidence  int
+			Suspended int `json:"suspended_validators"`
+		}](overview)
+		return seen.Evidence > 0 && seen.Suspended == 1 // so the set has a keyless member
 	})
 	net.Hold() // so that only a certificate, checked against the whole set, can end the wait
 	p.want(payBob+`.then((o) => (window.id = o.id, o.status))`, "committed")

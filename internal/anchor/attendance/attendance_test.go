@@ -210,3 +210,42 @@ func TestSuspendedLiarsBringNoStormOfResets(t *testing.T) {
 	l.halted(chain.DefaultSuspendAfter, 0, 9)
 	l.want(2, "")
 }
+
+func (l *leader) accuse(validators ...int) {
+	for _, i := range validators {
+		l.write(anchor.Evidence(&chain.Equivocation{Validator: l.Key(i).Public()}))
+	}
+}
+
+func TestAKeyThatSignedTwiceStaysSuspended(t *testing.T) {
+	l := newLeader(t)
+	l.accuse(0, 1)
+	l.running(time.Hour, 0, 9)
+	l.want(0, anchor.SignedTwice, 0, 1)
+	l.halted(time.Hour, 0, 9)
+	l.want(0, anchor.SignedTwice, 0, 1)
+	l.halted(time.Minute, 0, 6)
+	if list := l.log.Suspended(); l.log.Fork() != 1 || len(list) != 5 {
+		t.Fatalf("fork %d lists %v", l.log.Fork(), list)
+	}
+}
+
+func TestAChainThatNeedsKeysThatSignedTwiceGoesOnWithThem(t *testing.T) {
+	l := newLeader(t)
+	l.accuse(0, 1)
+	l.running(time.Minute, 0, 9)
+	l.halted(time.Minute, 0, 4)
+	l.want(1, anchor.Lost, 5, 6, 7, 8, 9)
+}
+
+// A second history can make every honest key sign twice.
+func TestEvidenceAgainstEveryKeyStopsNothing(t *testing.T) {
+	l := newLeader(t)
+	l.accuse(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	l.running(chain.DefaultSuspendAfter+time.Second, 1, 9)
+	l.want(0, anchor.Silent, 0)
+	l.halted(time.Minute, 1, 5)
+	if list := l.log.Suspended(); l.log.Fork() != 1 || len(list) != 5 {
+		t.Fatalf("fork %d lists %v", l.log.Fork(), list)
+	}
+}

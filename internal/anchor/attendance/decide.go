@@ -42,18 +42,16 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 	case !r.hearsAThird && now.Sub(r.movedAt) >= RescueAfter:
 		return Step{Stuck: "no quorum is left, and the anchor hears no more than a third of the stake, which is too little to go on with"}
 	case r.lacksQuorum(log):
-		return r.rescue(log, r.list(log, date, func(key chain.Key, _ bool) anchor.Cause {
-			if r.polls(key) {
-				return ""
-			}
-			return anchor.Lost
-		}))
+		if step := r.rescue(log, list(log, date, orSignedTwice(log, r.lostUnlessItPolls))); step.Stuck == "" {
+			return step
+		}
+		return r.rescue(log, list(log, date, r.lostUnlessItPolls)) // a chain that needs such keys is no safer for being halted
 	case r.needsTheSuspended(log):
-		step := r.rescue(log, r.list(log, date, func(key chain.Key, listed bool) anchor.Cause {
-			if r.polls(key) || !listed {
+		step := r.rescue(log, list(log, date, func(key chain.Key, was *anchor.Suspension) anchor.Cause {
+			if was == nil || r.mayReturn(log, key) {
 				return ""
 			}
-			return anchor.Lost
+			return was.Cause
 		}))
 		if step.Rescues {
 			r.recalledAt = now
@@ -66,11 +64,32 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 	if (r.standsStill(log) || log.Checkpoint().Fork < log.Fork()) && canGoOn(log.SetAt(log.Required()), r.isAble) {
 		return Step{}
 	}
-	list := r.list(log, date, func(key chain.Key, listed bool) anchor.Cause { return r.causeOf(key, listed, after) })
-	if log.Lists(list) || !canGoOn(log.SetListing(log.Registrations(), list), r.isAble) {
-		return Step{}
+	absent := func(key chain.Key, was *anchor.Suspension) anchor.Cause { return r.causeOf(key, was, after) }
+	for _, rule := range []rule{orSignedTwice(log, absent), absent} {
+		if next := list(log, date, rule); log.Lists(next) || canGoOnWithout(log, next, r.isAble) {
+			return r.post(log, next)
+		}
 	}
-	return r.post(log, list)
+	return Step{}
+}
+
+// A rule returns why a key is to be listed, or "". It is shown the key's line in the posted list, if there is one.
+type rule func(key chain.Key, was *anchor.Suspension) anchor.Cause
+
+func orSignedTwice(log *anchor.Log, otherwise rule) rule {
+	return func(key chain.Key, was *anchor.Suspension) anchor.Cause {
+		if log.HasSignedTwice(key) {
+			return anchor.SignedTwice
+		}
+		return otherwise(key, was)
+	}
+}
+
+func (r *Register) lostUnlessItPolls(key chain.Key, _ *anchor.Suspension) anchor.Cause {
+	if r.polls(key) {
+		return ""
+	}
+	return anchor.Lost
 }
 
 func (r *Register) post(log *anchor.Log, list anchor.Suspensions) Step {
@@ -81,12 +100,12 @@ func (r *Register) post(log *anchor.Log, list anchor.Suspensions) Step {
 	return Step{Lists: true, List: list}
 }
 
-// list goes through the coming seats. A key that stays listed keeps its cause and date.
-func (r *Register) list(log *anchor.Log, date chain.Time, causeOf func(key chain.Key, listed bool) anchor.Cause) (list anchor.Suspensions) {
+// list goes through the coming seats. A key that stays listed keeps its cause and date, until it is found to have signed twice.
+func list(log *anchor.Log, date chain.Time, causeOf rule) (list anchor.Suspensions) {
 	posted := log.SuspendedAt(log.Registrations())
 	for _, v := range log.SetAt(log.Registrations()).Seated() {
 		was := posted.Of(v.Key)
-		if cause := causeOf(v.Key, was != nil); cause != "" && was != nil {
+		if cause := causeOf(v.Key, was); cause != "" && was != nil && (cause != anchor.SignedTwice || cause == was.Cause) {
 			list = append(list, *was)
 		} else if cause != "" {
 			list = append(list, anchor.Suspension{Key: v.Key, Cause: cause, Since: date})
@@ -97,8 +116,10 @@ func (r *Register) list(log *anchor.Log, date chain.Time, causeOf func(key chain
 }
 
 // causeOf returns why a key is to be listed on a chain that has a quorum, or "".
-func (r *Register) causeOf(key chain.Key, listed bool, after time.Duration) anchor.Cause {
-	switch is := r.keys[key]; {
+func (r *Register) causeOf(key chain.Key, was *anchor.Suspension, after time.Duration) anchor.Cause {
+	switch is, listed := r.keys[key], was != nil; {
+	case listed && was.Cause == anchor.SignedTwice:
+		return was.Cause
 	case listed && r.isAble(key) && is.able.Sub(is.ableFrom) >= ReturnAfter, !listed && r.since(is.seated, is.able) < after:
 		return ""
 	case r.polls(key):
@@ -123,7 +144,11 @@ func (r *Register) needsTheSuspended(log *anchor.Log) bool {
 	if !r.standsStill(log) || r.now.Sub(r.recalledAt) < log.Rules().SuspendAfter {
 		return false
 	}
-	return slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return !set.Has(v.Key) && r.polls(v.Key) && log.HasStake(v.Key) })
+	return slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return !set.Has(v.Key) && r.mayReturn(log, v.Key) })
+}
+
+func (r *Register) mayReturn(log *anchor.Log, key chain.Key) bool {
+	return r.polls(key) && log.HasStake(key) && !log.HasSignedTwice(key)
 }
 
 func (r *Register) standsStill(log *anchor.Log) bool {
@@ -134,7 +159,7 @@ func (r *Register) standsStill(log *anchor.Log) bool {
 func (r *Register) rescue(log *anchor.Log, list anchor.Suspensions) Step {
 	set, next := log.SetAt(log.Required()), log.SetListing(log.Registrations(), list)
 	switch {
-	case !canGoOn(next, r.polls):
+	case !canGoOnWithout(log, list, r.polls):
 		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll would be none after every registration, with a stake of %d in %d",
 			next.StakeOf(r.polls), next.Whole())}
 	case !anchor.AreWitnesses(set, r.polls) || !areWitnesses(append(log.Replaced(log.Registrations()), log.SetListing(log.Registrations(), log.SuspendedAt(log.Required()))), r.polls):
@@ -145,6 +170,11 @@ func (r *Register) rescue(log *anchor.Log, list anchor.Suspensions) Step {
 		return Step{Lists: true, List: list}
 	}
 	return Step{Rescues: next.Hash() != set.Hash()}
+}
+
+// canGoOnWithout is false for a list so long that it would be ignored.
+func canGoOnWithout(log *anchor.Log, list anchor.Suspensions, has func(chain.Key) bool) bool {
+	return canGoOn(log.SetListing(log.Registrations(), list), func(key chain.Key) bool { return has(key) && !list.Has(key) })
 }
 
 // canGoOn also wants over a third, by which rounds are skipped and renewals asked for. Only rounding can leave a quorum short of that.

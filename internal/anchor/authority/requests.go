@@ -47,7 +47,7 @@ type recentStarts struct {
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if needs := []anchor.Need{anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho, anchor.NeedSupply, anchor.NeedRevocation}; !slices.Contains(needs, r.Need) {
+	if needs := []anchor.Need{anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho, anchor.NeedSupply, anchor.NeedRevocation, anchor.NeedEvidence}; !slices.Contains(needs, r.Need) {
 		return Request{}, fmt.Errorf("need is %.20q, and must be one of %q", r.Need, needs)
 	}
 	if r.Need == anchor.NeedStart && r.Record.IsZero() {
@@ -56,6 +56,9 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 	if !v.Verify(r.Claim(chainID)) {
 		return Request{}, errors.New("request is not signed by its key for this chain")
 	}
+	if r.Need == anchor.NeedEvidence && (r.Evidence == nil || !r.Evidence.Holds(chainID, v)) {
+		return Request{}, errors.New("evidence must be two votes of its validator on this chain, for different values at one position")
+	}
 	return Request{r}, nil
 }
 
@@ -63,6 +66,7 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 	entries := a.revocations(requests)
 	var renews bool
+	accused := map[chain.Key]bool{}
 	for _, request := range requests {
 		switch r := request.checked; {
 		case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record) && a.starts.admit(now, r.Key):
@@ -71,6 +75,8 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 			entries = append(entries, anchor.Echo(r.Key, r.Record))
 		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.MayFork():
 			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
+		case r.Need == anchor.NeedEvidence && a.log.AwaitsEvidence(r.Evidence) && !accused[r.Evidence.Validator]:
+			entries, accused[r.Evidence.Validator] = append(entries, anchor.Evidence(r.Evidence)), true
 		case r.Need == anchor.NeedSupply:
 			a.supplies.note(a.log, r.Key, r.Supply)
 		}

@@ -16,7 +16,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const maxRequestBytes = 1 << 10
+const maxRequestBytes = 2 << 10
 
 // pageDecoder's limit stops a small body from swelling in memory.
 var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: max(remote.MaxPage, chain.MaxSetSize)}.DecMode())

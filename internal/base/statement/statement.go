@@ -27,7 +27,7 @@ func (s Statement) Digest() chain.Hash { return chain.Digest(s.Tag, s.Values, s.
 // A digest has no separator after its tag, so none may begin like the tag of anything else that is signed.
 var Tags = []string{
 	"kestrel/archived/v1", "kestrel/build/v1", "kestrel/bulletin/v2", "kestrel/bundle/v2", "kestrel/custody/v1",
-	"kestrel/envelope/v1", "kestrel/need-echo/v2", "kestrel/need-fork/v2", "kestrel/need-revocation/v2", "kestrel/need-start/v2", "kestrel/part/v2",
+	"kestrel/envelope/v1", "kestrel/need-echo/v2", "kestrel/need-evidence/v2", "kestrel/need-fork/v2", "kestrel/need-revocation/v2", "kestrel/need-start/v2", "kestrel/part/v2",
 	"kestrel/prover/v1", "kestrel/sealed-run/v1", "kestrel/told-supply/v1", "kestrel/word/v1",
 }
 

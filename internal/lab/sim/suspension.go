@@ -84,7 +84,7 @@ func (m *model) readSuspensions(e *anchor.Entry) {
 		}
 		m.w.note("suspended", m.w.byKey[key])
 		for _, n := range m.w.byKey[key] {
-			if n.presentFrom > 0 && m.w.now.Sub(n.presentFrom) > time.Minute && m.w.now.Sub(n.presentAt) < 5*time.Second {
+			if n.honest() && n.presentFrom > 0 && m.w.now.Sub(n.presentFrom) > time.Minute && m.w.now.Sub(n.presentAt) < 5*time.Second {
 				m.w.fail(checkSuspension, "%s has told the leader for %s that it can vote", n, m.w.now.Sub(n.presentFrom))
 			}
 		}

@@ -289,3 +289,18 @@ func TestNoBlockOfARescueIsFinalUntilItHasWitnesses(t *testing.T) {
 		w.finalizePayment(rescueLimit)
 	})
 }
+
+func TestAKeyThatSignsTwiceIsSuspendedForGood(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 3, 3, func(p *plan) {
+		ofValidators(7)(p)
+		p.byzantine, p.tricks = 2, []string{twins, voteForAll}
+	}, func(w *world, _ *anchorGroup) {
+		liars := w.nodesWhere(func(n *node) bool { return n.byzantine })
+		w.awaitSuspended(anchoringLimit, liars...)
+		w.runFor(2 * attendance.ReturnAfter)
+		w.awaitSuspended(0, liars...)
+		w.finalizePayment(commitLimit)
+		w.expect(w.model.fork() == 0, "that cost a reset")
+	})
+}

@@ -812,7 +812,7 @@ paths:
                         stake: {type: integer, format: int64}
                         seated: {type: boolean}
                         able: {type: boolean, description: "This node hears it, and it could vote."}
-                        suspended: {type: string, description: "Why the key is suspended, if it is: silent, unable or lost."}
+                        suspended: {type: string, description: "Why the key is suspended, if it is: silent, unable, lost or signed_twice."}
                         suspended_since: {type: integer, format: int64, description: "When the anchor listed it, in Unix milliseconds."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -228,7 +229,14 @@ func (o *Overview) judgeSeat(v verdict) {
 	v.warn(news && o.LostSeat == replica.Removed, "removed",
 		"The anchor's operator has removed this node's key for good. To go on as a follower, %s.", acknowledging)
 	v.warn(o.Ready && o.Suspended != "", "suspended",
-		"This node's key is suspended, since %s. It comes back by itself once the node has been able to vote for 30 s.", o.Suspended.Meaning())
+		"This node's key is suspended, since %s. %s", o.Suspended.Meaning(), o.wayBack())
+}
+
+func (o *Overview) wayBack() string {
+	if o.Suspended == anchor.SignedTwice {
+		return "That is for good, so leave, and join with a new key."
+	}
+	return "It comes back by itself once the node has been able to vote for 30 s."
 }
 
 // judgePayments is silent while blocks have stopped, since that has a warning of its own and explains the rest.

@@ -152,6 +152,8 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 	net.Process(1).Kill()
 	page.see("#validators tr:nth-child(2)", fmt.Sprintf("%.12s…10,000not votingnot linked", net.Manifest.Nodes[1].Key))
 	net.SignTwice(149, func() bool { return page.MustEval(`() => /signed twice/.test(document.body.textContent)`).Bool() })
+	page.see("#validators", fmt.Sprintf("%.12s…1suspended: signed_twice", net.Manifest.Nodes[149].Key))
+	page.see("#voting", `of 149 validators voting.* Suspended: 1 validator`)
 	page.shoot("large")
 
 	page.lookUp(old.ID(c.ChainID()).String())

@@ -2,8 +2,11 @@ package vote
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/bars"
@@ -16,7 +19,12 @@ type accusations struct {
 	// newest has this node's last proof against each key, its own too.
 	newest  map[chain.Key]chain.Equivocation
 	forgers bars.List
+	// postedAt is when it last sent the anchor those that its log lacks.
+	postedAt chain.Time
 }
+
+// postEvery spares the anchor, since every node that has seen the votes posts them.
+const postEvery = 5 * time.Second
 
 func (v *Voter) accuse(proof chain.Equivocation) {
 	if v.accusations.newest == nil {
@@ -30,6 +38,23 @@ func (v *Voter) accuse(proof chain.Equivocation) {
 	}
 }
 
+// postEvidence has the anchor suspend each key that has signed twice.
+func (v *Voter) postEvidence() {
+	var unlogged []chain.Key
+	for key, proof := range v.accusations.newest {
+		if v.Anchor.AwaitsEvidence(&proof) {
+			unlogged = append(unlogged, key)
+		}
+	}
+	if len(unlogged) == 0 || !v.Clock.Every(&v.accusations.postedAt, postEvery) {
+		return
+	}
+	slices.SortFunc(unlogged, chain.Key.Compare)
+	for _, key := range unlogged {
+		v.Request(anchor.Request{Need: anchor.NeedEvidence, Key: v.Self, Evidence: new(v.accusations.newest[key])})
+	}
+}
+
 // TellAccused is for each new link too, since the copy may have had the link when it signed.
 func (v *Voter) TellAccused(key chain.Key) {
 	if proof, accused := v.accusations.newest[key]; accused && v.Anchor.Allows(release.Accusations) {
@@ -39,13 +64,12 @@ func (v *Voter) TellAccused(key chain.Key) {
 
 // OnAccusation takes a peer's proof against this node's key.
 func (v *Voter) OnAccusation(p *network.Peer, proof chain.Equivocation) {
-	first, second := proof.First, proof.Second
+	first := proof.First
 	last, accused := v.accusations.newest[v.Self]
 	if v.accusations.forgers.Has(v.Now(), p.Key) || (accused && first.Compare(last.First.Position) <= 0) {
 		return
 	}
-	if proof.Validator != v.Self || first.Position != second.Position || first.Value == second.Value ||
-		len(v.Verifier.Forged([]chain.Claim{first.Claim(v.ChainID, v.Self), second.Claim(v.ChainID, v.Self)})) > 0 {
+	if proof.Validator != v.Self || !proof.Holds(v.ChainID, v.Verifier) {
 		v.Net.Shun(p, &v.accusations.forgers, errors.New("an accusation that proves nothing"))
 		return
 	}

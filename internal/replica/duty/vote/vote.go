@@ -4,6 +4,7 @@ package vote
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/duty/admit"
@@ -51,6 +52,8 @@ type Config struct {
 
 	// Accuse takes proof that a validator has signed twice.
 	Accuse func(chain.Equivocation)
+	// Request is as in replica.Env.
+	Request func(anchor.Request)
 	// Decided is as in publish.Observer.
 	Decided func(chain.Header, chain.Round, chain.Key)
 }
@@ -69,6 +72,7 @@ type Voter struct {
 func (v *Voter) Step() {
 	h := v.Height.State
 	h.Evidence.Certify()
+	v.postEvidence()
 	if h.Rounds == nil {
 		v.signForkBlock()
 		return
