@@ -156,7 +156,7 @@ These twelve decisions shaped Kestrel most.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
 - [where-the-time-goes](where-the-time-goes.md): the main job among 150, phase by phase, beside its limit.
-- [what-holds-fast-blocks-back](what-holds-fast-blocks-back.md): the tests that the thin wallets, fast blocks and suspension still fail.
+- [what-holds-fast-blocks-back](what-holds-fast-blocks-back.md): the tests that kept the thin wallets, fast blocks and suspension out, with each cause and mend.
 - [parts-of-the-client](parts-of-the-client.md): the Go client in four parts whose calls point one way.
 - [resets-old-and-new](resets-old-and-new.md): three resets, timed in turn with earlier releases.
 - [faster-ci](faster-ci.md): where CI's time went.

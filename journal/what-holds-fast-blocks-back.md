@@ -1,18 +1,36 @@
 # What holds fast blocks back
 
-The thin wallets, the migration, fast blocks, collectors, measured waits and suspension were built side by side. Together they fail the tests below, so one commit took them all back out: "Take the thin wallets, fast blocks and suspension out until their tests pass". Reverting that commit brings them back, with their pages of the journal. No test below found a lost payment or a wrong answer.
+The thin wallets, the migration, fast blocks, collectors, measured waits and suspension were built side by side. Together they failed the tests below, so one commit took them all out, and a later one brought them back. No test below found a lost payment or a wrong answer.
 
-## Failures that repeat exactly
+## Failures that repeated exactly
 
-All three are at `c3b95da0`. The first passed at `bb6e18bf`, where no seed of the other two saved a failed plan either. Every change redraws the seeds, so a pass after a change proves no fix.
+All three were at `c3b95da0`. Every change redraws the seeds, so a pass after a change proves no fix. Each cause therefore has a directed test, which failed before its mend.
 
-| Test | How it fails | What is known |
-|---|---|---|
-| `TestABurstAndAFloodDoNotStallAThinGraph`, variation 7 | A fresh payment waits 4.8 s on a healed chain. | Not traced. |
-| `simulate -transactions -seed 139` | A fresh payment waits 1.6 s, with a `block_interval` of 500 ms. | The payment came just as an empty block was made, in a second round. The next proposer was not woken by it, and made an empty block at the idle beat. The one after took it. |
-| `simulate -signers -group -seed 43` | A roll call never ends. | It looks like the open halt after a standby's takeover, which `TestOpenARollCallWaitsForEverAfterATakeover` shows. That was not confirmed. Seeds 44 to 83 pass. |
+### A roll call that never ended
 
-The simulator's other 557 tests passed. So did the race detector and the mutations, after four mends that were each checked alone.
+`simulate -signers -group -seed 43` was the known halt after a standby's takeover. The lease had changed hands twice while the signer was restored and wiped, so its holder could not know what the key had acknowledged, and declined the roll call. Its answer now counts together with the other node's. [The signer's page](signer.md#a-roll-call-after-a-takeover) has the options. Seeds 1 to 300 then passed.
+
+The test is `TestARollCallAfterATakeoverEndsOnceBothNodesHaveAnswered`.
+
+### A payment that woke no proposer
+
+In `simulate -transactions -seed 139`, a fresh payment waited 1.6 s with a `block_interval` of 500 ms. The first guess blamed the empty block of a second round that was made as it came, and that was a coincidence.
+
+The payment came while the chain was busy, so it was meant for its owner, and the coming proposer was offered only an older payment. That moved the turn's mark past both. The chain became quiet before the next hand-over, so the payment went to no owner either, and waited for the turn after. A turn now remembers what it was denied, and is offered everything again when that rule lapses. The same goes for nonce payments that a node withholds until it has heard of all voids. The seed's longest wait is now 0.63 s.
+
+The test is `TestATurnIsOfferedWhatABusyChainKeptFromItOnceThatIsQuiet`.
+
+### A follower that filled its own link
+
+In variation 7 of `TestABurstAndAFloodDoNotStallAThinGraph`, a fresh payment waited 4.8 s at a follower on a healed chain. Four commits about rounds and collectors were suspected, and the cause was in none of them.
+
+The follower held up to 888 newer rivals, which it owed to five former upstreams. It sent all of them to all five every 2 s, and again at each change of upstream. That was more than its link of 1.4 MB/s could carry. So its posts queued for seconds, its upstreams seemed idle, and it left them too. Now only the node that was just left or linked to gets all the rivals at once, and the others take turns, at 256 rivals in 2 s. The variation's longest wait is now 1.3 s.
+
+`TestRivalsForFormerUpstreamsDoNotFillAFollowersLink` counted 36,000 repeats in 30 s before the mend, and allows 4,800.
+
+## Seeds with collectors
+
+A fifth of the seeds force collectors on a small set. Half of their links had been made 16 times as fast, after one seed took 3.16 s against a limit of 3.16 s. That is undone, and nothing then failed. Which later change made the room was not traced. Over 600 such seeds of seven kinds passed. So did 626 with the shape that leaves the least room, which has every validator up to 150 ms from every other and no skew of clocks. Their longest wait was 1.8 s, against a limit of 2.8 s.
 
 ## The test of 1,000 validators no longer ends in time
 
@@ -33,7 +51,7 @@ The host took 28 to 51% of the machine's time during these runs, so they may say
 
 ## Also left
 
-- A second reader found two tests whose timing was changed after a failure. Seeds with `gather_from = 1` got quicker links, and five scenarios are played at a block a second.
+- A second reader found that five scenarios are played at a block a second, since they had failed at the default pace.
 - The audit has not run since the anchor's stale read was mended, and its last run failed.
 - Five scripts of old bugs failed in their rigs or timed out, and four scripts of upgrades did not run.
 - Suspension for signing twice is the commit `a31ea897`. It is in the history and not in the code, and the audit has not judged it.

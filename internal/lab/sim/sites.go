@@ -27,11 +27,8 @@ func scattered(a, b int) time.Duration {
 
 // delayBetween is how long a message takes.
 func (w *world) delayBetween(from, to *node) time.Duration {
-	switch {
-	case w.plan.geography != nil:
+	if w.plan.geography != nil {
 		return w.plan.geography(from.index, to.index)/2 + w.dice.span(0, w.jitter)
-	case w.plan.gatherFrom == 1 && from.index%2 == to.index%2:
-		return w.delay() / 16 // a small set that must have collectors is in two sites, so that some are near
 	}
 	return w.delay()
 }
