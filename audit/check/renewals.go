@@ -120,11 +120,11 @@ func (a *audit) lostItsRecord(node int, from, to record.Time) bool {
 	})
 }
 
-// countReboots shows that the drill's reboots really took a witness away.
+// countReboots shows that the drill's reboots really took a witness away. A node may load for seconds before it says so.
 func (a *audit) countReboots() {
 	for _, fault := range a.Faults {
 		if fault.Kind == record.Rebooted && !a.nextPoll(fault.Node, fault.From-2*step).Recovering && slices.ContainsFunc(a.Polls, func(p record.Poll) bool {
-			return p.Node == fault.Node && p.Recovering && p.Asked >= fault.To && p.Asked <= fault.To+toLink
+			return p.Node == fault.Node && p.Recovering && p.Asked >= fault.To && !a.lostItsRecord(fault.Node, fault.To+1, p.Answered)
 		}) {
 			a.count("reboots after which a node was recovering")
 		}

@@ -61,7 +61,7 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 	}
 	small := fmt.Sprint(int(5 * rate))
 	settings := []string{
-		"--epoch", "6s", "--block-interval", []string{"1s", "500ms", "250ms"}[random.IntN(3)],
+		"--epoch", "6s", "--block-interval", []string{"1s", "100ms", "250ms"}[random.IntN(3)],
 		[]string{"--relay", "--no-relay"}[random.IntN(2)], "--max-batch", []string{"524288", small, small}[random.IntN(3)],
 		"--snapshot-every", "32", "--max-validators", "9", "--uneven", "--standby", fmt.Sprint(standby),
 		"--order-table", []string{"0", "40", "40"}[random.IntN(3)],
