@@ -1,6 +1,6 @@
 // aged.mjs : a small chain lives through several summaries, with deposits, claims, orders, resets and changes of rules in each era.
 // Nodes and members that are away, wiped or restored must come back, and every earlier answer must still hold.
-// STAGES gives each era's releases: old, mixed, members (new, with old nodes), nodes (new, with old members), new, or switch (to protocol 7).
+// STAGES gives each era's releases: old, mixed, members (new, with old nodes), nodes (new, with old members), new, or switch (to protocol 8).
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, exitOf, call, until } from '../lib/cluster.mjs';
@@ -25,7 +25,7 @@ repro(async () => {
       p.binary = binary; if (p.child) { await c.stop(p, 'SIGTERM'); await back([p]); }
     }
     if (stage) say(stage, 'and new:', all.filter(p => p.binary === env.KESTREL).map(p => p.i).join());
-    if (stage === 'switch' && c.tool !== env.KESTREL) { c.tool = env.KESTREL; await enact('protocol=7'); await until('protocol 7', 30, async () => (await call(c.anchor.api + '/v1/rules')).json.in_force?.protocol === '7'); }
+    if (stage === 'switch' && c.tool !== env.KESTREL) { c.tool = env.KESTREL; await enact('protocol=8'); await until('protocol 8', 30, async () => (await call(c.anchor.api + '/v1/rules')).json.in_force?.protocol === '8'); }
     for (const p of all) if (p.child && R() < .4) { c.pause(p); rm(p, 'old'); fs.cpSync(p.home + '/data', p.home + '/old', { recursive: true }); c.resume(p); p.copy = era; }
     const k = keyOf(crypto.randomBytes(32)), d = { id: `d${era}`, to: k.address, amount: '1000', ...R() < .5 ? { placed: now() } : {} };
     const r = await until('deposit', 30, async () => { const r = await call(c.anchor.api + '/v1/deposits?as_read=true', { body: d, headers: c.auth }); if (r.code !== 200) { say(JSON.stringify(r.json)); await sleep(1000); } return r.code === 200 && r; });

@@ -2,7 +2,7 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import readline from 'node:readline';
-import { H, ZERO, sha, idOf, kindOf, pair, exitOf, depositEntry } from '../lib/cluster.mjs';
+import { H, ZERO, sha, idOf, kindOf, pair, exitOf, depositEntry, blockHash } from '../lib/cluster.mjs';
 
 export async function read(file) { const all = []; for await (const l of readline.createInterface({ input: fs.createReadStream(file) })) if (l) all.push(JSON.parse(l)); return all; }
 export function check(record) {
@@ -10,7 +10,7 @@ export function check(record) {
   for (const r of record) (by[r.k] ??= []).push(r);
   const of = k => by[k] ?? [], t00 = of('genesis')[0].t;
   const must = (rule, holds, ...why) => { if (process.env.MORE_RULES && /^(N3 no deadline|N5 set|V6 proof verifies)/.test(rule)) return holds; counts[rule] = (counts[rule] ?? 0) + 1; if (!holds) add(broken, why.some(x => x?.old) ? `KNOWN (the last release answered) ${rule}` : rule, why); return holds; };
-  // known is for a rule that a known bug breaks. Only a case with that bug's own signs is put down to it.
+  // known names the mended bug whose signs a case has.
   const known = (folder, signs, rule) => signs ? `${rule} (as in ${folder}, which is said to be mended)` : rule;
   const add = (m, k, v) => m.has(k) ? m.get(k).push(v) : m.set(k, [v]);
   const { genesis: g, accounts, set: settings, cap, books = [], skew = 0 } = of('genesis')[0], ballast = new Set(of('genesis')[0].ballast), archive = n => (settings.archives ?? [8]).includes(n), chain = g.chain_id, signed = new Map(of('signed').map(r => [r.id, r.p]));
@@ -18,7 +18,6 @@ export function check(record) {
   const verified = new Map(), keys = new Map();
   const verify = (key, hash, sig) => { const k = key + hash + sig; if (!keys.has(key)) keys.set(key, crypto.createPublicKey({ key: Buffer.from('302a300506032b6570032100' + key, 'hex'), format: 'der', type: 'spki' })); if (!verified.has(k)) verified.set(k, crypto.verify(null, Buffer.from(hash, 'hex'), keys.get(key), Buffer.from(sig, 'hex'))); return verified.get(k); };
   const Signed = (h, s) => H('kestrel/signed/v1', [h, s.slice(0, 64), s.slice(64)]);
-  const blockHash = b => H('kestrel/block/v1', [b.parent, b.cursor_hash, b.set_hash, b.tip.id], [b.fork, b.height, b.cursor, b.set_cursor, b.tip.seq, +b.carrying]);
   const batchID = b => H('kestrel/batch/v1', [b.parent, b.body_hash, b.receipts_root, b.ledger_root], [b.seq, b.time, b.count]);
   const regHash = r => H('kestrel/registration/v1', [chain, r.key, sha(r.address).toString('hex')], [r.stake, r.nonce]);
   function entryHash(e) {
@@ -41,7 +40,7 @@ export function check(record) {
   const lost = [...new Map(of('entry').filter(r => log[r.e.index].signature !== r.e.signature).map(r => [r.e.signature, r])).values()];
   for (const r of lost) must('N1 only a restore loses an entry', did('anchor restored', undefined, r.e.time, Infinity), r, log[r.e.index]);
   const lostResets = lost.filter(r => r.e.fork_block);
-  let prev = chain, epoch, fork = 0, overdue = 0, cursor = 0;
+  let prev = chain, epoch, fork = 0, overdue = 0, cursor = 0, suspended = [];
   for (const e of log) {
     if (!must('N1 no hole', !!e)) continue;
     const h = entryHash(e); must('N1 signed chain', e.prev === prev && verify(g.anchor, h, e.signature), e); prev = Signed(h, e.signature);
@@ -51,15 +50,22 @@ export function check(record) {
       if (due > Math.max(cursor, overdue)) { overdue = due; forkAt[++fork] = e.time; forkCursor[fork] = due; opens[fork] = e; }
     }
     if (e.renewal) { forkAt[++fork] = e.time; forkCursor[fork] = overdue = Math.max(overdue, cursor); opens[fork] = e; }
+    if (e.fact?.kind === 'rescue') { forkAt[++fork] = e.time; forkCursor[fork] = overdue = regs.length; opens[fork] = e; }
+    if (e.fact?.kind === 'suspended') suspended = (JSON.parse(Buffer.from(e.fact.body, 'base64')) ?? []).map(x => x.key);
     must('N4 fork_block marks just the resets', !!e.fork_block === (opens[fork] === e), e);
-    if (e.registration) regs.push({ ...e.registration, epoch: epoch.number });
+    if (e.registration) regs.push({ ...e.registration, epoch: epoch.number, suspended });
     if (e.proof) { must('B3 B6 proof has fork and overdue registrations', e.proof.fork === fork && e.proof.cursor >= Math.max(overdue, cursor) && e.proof.height > (proofs.at(-1)?.height ?? 0), e); cursor = e.proof.cursor; proofs.push({ ...e.proof, at: e.time }); }
   }
   for (const r of of('copied')) must('N10 a copied registration survives', regs[r.json.seq]?.signature === r.json.registration.signature, r);
   const lostProofs = lost.filter(r => r.e.proof).map(r => ({ ...r.e.proof, at: r.e.time }));
   const anchoredAt = h => Math.min(loggedAt(h), ...lostProofs.filter(p => p.height >= h).map(p => p.at));
   const loggedAt = h => { let lo = 0, hi = proofs.length; while (lo < hi) { const m = lo + hi >> 1; proofs[m].height >= h ? hi = m : lo = m + 1; } return h ? proofs[lo]?.at ?? Infinity : 0; };
-  const sets = [], setAt = n => sets[n] ??= setOf(n), setOf = n => { const m = new Map(g.validators.map(v => [v.key, v.stake])); for (const r of regs.slice(0, n)) m.set(r.key, r.stake); return [...m].filter(v => v[1]).sort((a, b) => b[1] - a[1] || (a[0] < b[0] ? -1 : 1)).slice(0, g.max_validators); };
+  const sets = [], setAt = n => sets[n] ??= setOf(n), setOf = n => { const m = new Map(g.validators.map(v => [v.key, v.stake])); for (const r of regs.slice(0, n)) m.set(r.key, r.stake); return suspending(ranked([...m]).slice(0, g.max_validators), regs[n - 1]?.suspended ?? []); };
+  const ranked = vs => vs.filter(v => v[1]).sort((a, b) => b[1] - a[1] || (a[0] < b[0] ? -1 : 1)), stakeOf = vs => vs.reduce((x, v) => x + v[1], 0);
+  function suspending(seated, list) {
+    const rest = seated.filter(v => !list.includes(v[0])), set = ranked([...rest, [Buffer.from('kestrel/suspended').toString('hex').padEnd(64, '0'), Math.ceil((stakeOf(seated) - stakeOf(rest)) / 4)]]);
+    return 3 * stakeOf(rest) > 2 * stakeOf(set) ? set : seated;
+  }
   for (const p of proofs) must('N5 set', p.set_hash === setAt(p.set_cursor).reduce((h, [k, s]) => H('kestrel/set/v1', [h, k], [s]), ZERO), p);
 
   // ---- Blocks
@@ -88,7 +94,7 @@ export function check(record) {
   // ---- Votes, as a guest heard them
   const cast = new Map(), highest = new Map(), nodeKeys = of('genesis')[0].keys;
   for (const r of of('vote')) {
-    const v = r.v, at = `${r.n}/${v.fork}/${v.height}/${v.round}/${v.step}`;
+    const v = r.v, at = `${nodeKeys[r.n]}/${v.fork}/${v.height}/${v.round}/${v.step}`;
     must('C1 vote is signed', verify(nodeKeys[r.n], H('kestrel/vote/v1', [chain, v.value], [v.fork, v.height, v.round, v.step]), v.signature), r);
     must('C1 no double vote', !cast.has(at) || cast.get(at).v.value === v.value, cast.get(at), r); cast.set(at, r);
     if (must('B1 no vote for a lower fork', !(highest.get(r.n)?.v.fork > v.fork), highest.get(r.n), r)) highest.set(r.n, r);
@@ -100,36 +106,38 @@ export function check(record) {
   if (!start.has(g.fee_account)) start.set(g.fee_account, { balance: 0n, nonce: 0 });
   const genesisBatch = batchID({ parent: chain, ledger_root: g.ledger_root, seq: 0, time: g.time, count: 0 }), states = new Map([[genesisBatch, start]]);
   start.rules = { to: g.fee_account, fee: BigInt(g.fee), opening: 0n, table: g.order_table };
-  const expiry = p => p.expires % 2 ** 32, sinceOf = p => expiry(p) - 1200, seriesOf = p => Math.floor(p.expires / 2 ** 32), numberOf = p => p.nonce % 2 ** 49, isOrder = p => p.nonce >= 2 ** 51, second = ms => Math.floor(ms / 1000), CONVERTED = 2 ** 52;
+  const expiry = p => p.expires % 2 ** 32, sinceOf = p => expiry(p) - 1200, seriesOf = p => Math.floor(p.expires / 2 ** 32), numberOf = p => p.nonce % 2 ** 49, isOrder = p => ['order', 'void', 'stop'].includes(kindOf(p)), ofTransaction = p => ['lead', 'posting', 'transfer'].includes(kindOf(p)), second = ms => Math.floor(ms / 1000), CONVERTED = 2 ** 52;
   for (const [id, b] of batches) {
     must('A3 a batch is what its ID says', batchID(b.head) === id && b.hashed === b.head.body_hash, id); batchTime.set(id, b.head.time);
     b.at = new Map(b.payments.map(p => [p.index, p]));
-    for (const p of b.payments) if (['claim', 'opening', 'change'].includes(kindOf(p)) || (books.includes(p.from) && verify(p.from, p.id, p.signature))) signed.set(p.id, p);
+    for (const p of b.payments) if (['claim', 'opening', 'change', 'owed', 'lead', 'posting'].includes(kindOf(p)) || (books.includes(p.from) && kindOf(p) === 'transfer')) signed.set(p.id, p);
   }
-  let yields = 0; const switchedAt = faults.some(f => f.what === 'roll begins') ? faults.find(f => f.what === 'switch begins')?.t ?? Infinity : 0;
+  const switchedAt = faults.some(f => f.what === 'roll begins') ? faults.find(f => f.what === 'switch begins')?.t ?? Infinity : 0;
   function stateAfter(id) {
     if (states.has(id)) return states.get(id);
     const b = batches.get(id), before = b && stateAfter(b.parent), s = before && (b.head.count ? Object.assign(new Map(before), { rules: before.rules }) : before);
-    const yielded = new Map(), credit = (a, x) => s.set(a, { nonce: s.get(a)?.nonce ?? 0, balance: (s.get(a)?.balance ?? 0n) + x });
-    if (s && b.head.count) credit(s.rules.to, BigInt(b.ballast[1] + b.ballast[2]) * s.rules.fee + BigInt(b.ballast[2]) * s.rules.opening);
+    // A replay's first entry gives its fees, and says whether a covered entry may fail.
+    const owed = b?.payments[0] && kindOf(b.payments[0]) === 'owed' && Buffer.from(b.payments[0].signature, 'hex');
+    const fees = () => owed ? { to: owed.toString('hex', 0, 32), fee: owed.readBigUInt64BE(32), opening: owed.readBigUInt64BE(40) } : s.rules, credit = (a, x) => s.set(a, { nonce: s.get(a)?.nonce ?? 0, balance: (s.get(a)?.balance ?? 0n) + x });
+    if (s && b.head.count) credit(fees().to, BigInt(b.ballast[1] + b.ballast[2]) * fees().fee + BigInt(b.ballast[2]) * fees().opening);
     if (s) for (const p of b.payments) {
       const kind = kindOf(p), from = s.get(p.from), amount = BigInt(p.amount); p.fee = 0;
       must('P1 payment was signed', signed.has(p.id) && idOf(chain, p) === p.id, p);
       if (kind === 'change') { const x = Buffer.from(p.signature, 'hex'); credit(x.toString('hex', 0, 32), 0n); s.rules = { to: x.toString('hex', 0, 32), fee: x.readBigUInt64BE(32), opening: x.readBigUInt64BE(40), table: x.readUInt32BE(56) }; }
       if (kind === 'deposit') credit(p.to, amount);
       if (kind === 'claim') { must('E5 a claim is covered', from?.balance >= amount, p); credit(p.from, -amount); }
+      if (kind === 'posting') { credit(p.signature.slice(0, 64), (p.nonce % 2 ? amount : -amount) - BigInt(p.reference)); credit(fees().to, BigInt(p.reference)); }
+      if (kind === 'transfer') { must('T1 a transfer is covered', from?.balance >= amount, p); credit(p.from, -amount); credit(p.to, amount); }
       if (kind !== 'nonce' && !isOrder(p)) continue;
       const converts = kind === 'stop' && !seriesOf(p);
       if (!must('P1 Q4 nonce in order, used once', converts ? from?.nonce === +p.reference : isOrder(p) ? from?.nonce === 0 || from?.nonce >= CONVERTED : from?.nonce === p.nonce, p, id)) continue;
-      const opens = !s.has(p.to) && s.rules.opening > 0n, fee = s.rules.fee + (opens ? s.rules.opening : 0n);
-      const left = from.balance - amount - fee, cheapest = yielded.get(p.from);
-      if (!p.paid && left >= 0n) { yields++; must('P1 U2 a payment yields only on protocol 7, after a reset', b.head.time + 1000 * skew >= Math.max(switchedAt - 5000, forkAt[1]), p); if (!(cheapest <= amount + fee)) yielded.set(p.from, amount + fee); } else if (p.paid && left < cheapest) yielded.delete(p.from);
-      must('P1 F4 funds decide', (!p.paid || left >= 0n) && (!p.paid || p.result === 1 + opens), p);
+      const opens = (!s.has(p.to) || (owed && p.result === 2 && !s.get(p.to).nonce)) && fees().opening > 0n, fee = fees().fee + (opens ? fees().opening : 0n), left = from.balance - amount - fee;
+      if (b.head.time > switchedAt) must('P1 F4 a covered payment fails only in a replay', p.paid || left < 0n || owed[48], p);
+      must('P1 F4 funds decide', (!p.paid || left >= 0n) && (!p.paid || p.result === 1 + !!opens), p);
       s.set(p.from, { nonce: from.nonce + 1 + (converts ? CONVERTED + 2 ** 51 : isOrder(p) && !from.nonce ? CONVERTED : 0), balance: from.balance - (p.paid ? amount + fee : 0n) });
       must('P1 not after expiry', second(b.head.time) <= expiry(p) && !(isOrder(p) && second(b.head.time) < sinceOf(p)), p);
-      if (p.paid) { credit(p.to, amount); credit(s.rules.to, fee); p.fee = Number(fee); }
+      if (p.paid) { credit(p.to, amount); credit(fees().to, fee); p.fee = Number(fee); }
     }
-    if (s) must('P1 F4 a covered payment fails only for a later one of its sender', !yielded.size, id, [...yielded.keys()]);
     states.set(id, s); return s;
   }
   for (const b of [...batches.values()].sort((x, y) => x.head.seq - y.head.seq)) stateAfter(b.id);
@@ -151,6 +159,8 @@ export function check(record) {
       for (const a of new Set([p.from, p.to])) add(rowsOf, a, row);
       if (kind === 'nonce') used.set(`${p.from}/${p.nonce}`, row);
       if (['deposit', 'claim', 'opening'].includes(kind)) moved.push(row);
+      // A posting's count rises for the table's records and for the transfers.
+      fresh += kind === 'posting' ? Math.floor(p.nonce % 2 ** 41 / 2) : kind === 'transfer' ? -1 : 0;
       if (!isOrder(p)) continue;
       Object.assign(row, { second: at, since: sinceOf(p), series: seriesOf(p), number: numberOf(p), outcome: { void: 'voided', stop: 'stopped' }[kind] ?? (p.paid ? 'paid' : 'failed') });
       const d = deciding(p.from, row.series, row.number, row.since);
@@ -191,6 +201,8 @@ export function check(record) {
     if (!signed.has(x.id) && x.batch && !batches.has(x.batch)) return; // a claim, in a batch that was not fetched
     if (!signed.has(x.id) && (r.event || r.k === 'receipt') && !x.height && of('cli').length) return; // a command's, which was in no batch
     if (!must('A3 receipt is of a signed payment', signed.has(x.id), x)) return;
+    // A revoked transfer may come back under another ID. W1 judges its debt.
+    if (ofTransaction(signed.get(x.id)) && !place.has(x.id) && !late(r)) return must('T2 a revoked transfer is never final', x.status !== 'final', x, r.n);
     const f = fate(x.id), short = { ...r, json: x, ids: undefined };
     if (firm(x.status) && !(late(r) && !(f.why[x.reason] < Infinity))) {
       must('A2 A3 firm receipt is true', x.status === f.status && f.why[x.reason] < Infinity && (!f.row ? !x.height : (+(x.fee ?? 0) === f.row.p.fee && x.time === f.row.time && x.height === f.row.height && x.fork === f.row.fork && x.batch === f.row.batch && x.index === f.row.index)), short, f);
@@ -241,7 +253,7 @@ export function check(record) {
   for (const r of of('terms')) must(known('cluster/restored-anchor-signs-stale-terms', !!finalSeen[r.height + 1] && finalSeen[r.height + 1] < r.t0 && did('anchor restored', undefined, finalSeen[r.height + 1], r.t), 'V7 N1 the anchor\'s terms are fresh'), !(finalSeen[r.height + 1] < r.t0), r, finalSeen[r.height + 1]);
 
   // ---- Balances and proofs
-  const same = (s, a, x) => ballast.has(a) || (s.get(a)?.balance ?? 0n) === BigInt(x.balance) && (s.get(a)?.nonce ?? 0) === x.nonce && (x.exists ?? true) === s.has(a);
+  const same = (s, a, x) => ballast.has(a) || (s.get(a)?.balance ?? 0n) === BigInt(x.balance) && (books.includes(a) || (s.get(a)?.nonce ?? 0) === x.nonce) && (x.exists ?? true) === s.has(a);
   for (const r of of('account')) if (r.code === 200) {
     const { final: f, committed: m } = r.json;
     if (f.height <= top && finalState(f.height)) must('A3 final balance', same(finalState(f.height), r.a, f) && anchoredAt(f.height) <= r.t, r);
@@ -293,7 +305,7 @@ export function check(record) {
 
   // ---- Watchlists
   for (const { walker, addresses } of of('watching')) {
-    const rows = allRows.filter(x => x.paid && addresses.includes(x.p.to) && ['nonce', 'order', 'deposit'].includes(kindOf(x.p)));
+    const rows = allRows.filter(x => x.paid && addresses.includes(x.p.to) && ['nonce', 'order', 'deposit', 'transfer'].includes(kindOf(x.p)));
     for (const r of of('watch')) if (r.walker === walker) {
       if (r.code === 410) must('V2 410 only if pruned', r.cov.first > 1 && !(posOf(r.cursor ?? '')[0] > seqOf.get(tipOf(final[r.cov.first - 1]))), r);
       if (r.code !== 200 || late(r)) continue;
@@ -387,7 +399,7 @@ export function check(record) {
     must('E4 no revoked payment fails for want of its deposit', !lacked.length, row, lacked.map(d => place.get(d.id)));
   }
   for (const m of movements) if (m?.kind === 'deposit' && moved[m.number]) {
-    let b = batches.get(moved[m.number].batch); while (b && (!b.head.count || b.payments.some(p => !isOrder(p) && kindOf(p) !== 'nonce'))) b = batches.get(b.parent);
+    let b = batches.get(moved[m.number].batch); while (b && (!b.head.count || b.payments.some(p => !isOrder(p) && !ofTransaction(p) && kindOf(p) !== 'nonce'))) b = batches.get(b.parent);
     must('E4 no payments pass a deposit after an epoch', !(b?.head.time > m.t + g.epoch_ns / 1e6 + 2000 + settings.lag + 1000 * skew) || ['outage', 'notice', 'missed', 'needed'].some(x => did(x, undefined, m.t - 3000, b.head.time)), m, b?.head);
   }
   confirmed.sort((a, b) => a.t - b.t); let heardOf = 0, most = 0;
@@ -507,18 +519,18 @@ export function check(record) {
   // B4, R6: whatever was in a block ends final or dropped, with no resend. It may not be left to expire if its nonce was next for long.
   let revoked = 0;
   const drain = faults.find(f => f.what === 'drain')?.t;
-  for (const b of blocks.values()) if (b.height <= top && b.seen < drain) for (const id of b.batches) if (!seqOf.has(id)) for (const p of batches.get(id)?.payments ?? []) { revoked++; const s = finalState(top); must('B4 R6 revoked payment is re-included or dropped', !!fate(p.id).status || (kindOf(p) === 'nonce' ? !(s?.get(p.from)?.nonce >= p.nonce) : isOrder(p) ? !s?.has(p.from) : kindOf(p) === 'change'), p, b.fork, b.height); }
+  for (const b of blocks.values()) if (b.height <= top && b.seen < drain) for (const id of b.batches) if (!seqOf.has(id)) for (const p of batches.get(id)?.payments ?? []) { revoked++; const s = finalState(top); must('B4 R6 revoked payment is re-included or dropped', !!fate(p.id).status || (kindOf(p) === 'nonce' ? !(s?.get(p.from)?.nonce >= p.nonce) : isOrder(p) ? !s?.has(p.from) : ofTransaction(p) || ['change', 'owed'].includes(kindOf(p))), p, b.fork, b.height); }
   for (const b of blocks.values()) if (b.payments && forkAt[b.fork + 1] && final[b.height]?.hash !== b.hash) {
     const end = proofs.find(p => p.fork > b.fork && !p.carrying); if (!end || end.height > top) continue;
     const holders = [...b.by].filter(n => !did('lost', n, b.seen - 500, end.at)).map(n => of('genesis')[0].keys[n]); let least = 1;
-    for (let at = forkCursor[b.fork + 1]; at <= end.cursor; at++) if (forkCursor.includes(at) || proofs.some(p => p.cursor === at)) { const set = setAt(at), sum = vs => vs.reduce((x, v) => x + v[1], 0); least = Math.min(least, sum(set.filter(v => holders.includes(v[0]))) / sum(set)); }
+    for (let at = forkCursor[b.fork + 1]; at <= end.cursor; at++) if (forkCursor.includes(at) || proofs.some(p => p.cursor === at)) { const set = setAt(at); least = Math.min(least, stakeOf(set.filter(v => holders.includes(v[0]))) / (stakeOf(set) + 3 * stakeOf(set.filter(v => !nodeKeys.includes(v[0]))))); }
     if (least >= 1 / 3) must('R4 a third of holders keeps a receipt', b.batches.every(id => seqOf.has(id) || !batches.get(id)?.payments.length), b.fork, b.height, [...b.by], least, { t: b.seen }, { t: end.at });
   }
   for (const r of of('receipt')) if (r.last && r.code === 200 && fate(r.id).height <= top - 10 && !(r.json.status === 'reverted' && behind(fate(r.id), r))) must('B4 last word is firm', firm(r.json.status), r);
   for (const { id, r } of accepted) if (r.t < drain && !did('start', r.n, r.t, Infinity) && !did('waiver', r.n, r.t, Infinity)) { const p = signed.get(id); must('P2 accepted payment is settled', !!fate(id).status || (isOrder(p) ? !finalState(top)?.has(p.from) : finalState(top)?.get(p.from)?.nonce !== p.nonce), id, p); }
   // ---- The project's own commands
   const paidRefs = new Map();
-  for (const row of allRows) if (books.includes(row.p.from) && row.paid && kindOf(row.p) === 'order') add(paidRefs, +row.p.reference, row);
+  for (const row of allRows) if (books.includes(row.p.from) && kindOf(row.p) === 'transfer') add(paidRefs, +row.p.reference, row);
   for (const rows of paidRefs.values()) must('W1 Q8 a debt is paid once', rows.length === 1, rows);
   for (const r of of('cli')) {
     must('W8 no crash', r.rc === 0 || r.rc === 1, r);
@@ -538,11 +550,22 @@ export function check(record) {
     const end = faults.slice(i).find(x => x.what === 'whole again')?.t, gap = Math.max(...moments.map((t, j) => j && t > f.t && moments[j - 1] < end ? t - Math.max(moments[j - 1], f.t) : 0));
     must('N6 one member\'s fault pauses finality for 3 s', gap < 5000, gap, faults.filter(x => x.t >= f.t && x.t <= end)); if (process.env.COUNTS) console.log(gap, JSON.stringify([f, faults[i + 1]]));
   });
+  // H1, H2: while a quorum is well, a half-failure brings no reset, and finality goes on within promise 5's 10 s.
+  const pauses = {};
+  for (const f of faults) if (f.what === 'half ends' && !f.reset) {
+    const gap = Math.max(0, ...moments.map((t, j) => j && t > f.from && moments[j - 1] < f.t ? t - Math.max(moments[j - 1], f.from) : 0)); (pauses[f.kinds] ??= []).push(gap);
+    must('H1 a half-failure brings no reset', !forkAt.some(t => t > f.from && t < f.t), f); must('H2 a half-failure does not stop finality', gap < 10000, gap, f);
+  }
+  for (const f of faults) {
+    if (f.what === 'rescue ends') must('H3 the chain outlives half of its stake', f.final, f);
+    if (f.what === 'takeover ends') must('H4 a standby takes over', f.votes, f);
+    if (f.what === 'end' && f.suspended) must('H5 whoever is well is taken back', !f.suspended.length, f);
+  }
   for (const r of of('silence')) must(settings.ballast && r.route === '/v1/payments' ? 'NOTE a post took over 5 s, under ballast' : 'X8 a running node answers', r.inc < 0 || ['SIGKILL', 'SIGTERM'].some(s => did(s, r.n, r.t0, r.t1)) || did('resume', r.n, r.t0 - 1000, r.t1 + 25000) && did('pause', r.n, r.t0 - 25000, r.t1), r);
   // U1, U3: the roll.
   for (const f of faults) {
     if (f.what === 'rolled') must('U1 O8 a rolled process is ready again', f.ready, f);
-    if (f.what === 'switch held') must('U2 the switch waits for every member', !f.rc && f.on === '6', f);
+    if (f.what === 'switch held') must('U2 the switch waits for every member', !f.rc && f.on === '7', f);
     if (f.what === 'left behind') must('U3 a build left behind says too_old', f.answers.every(([code, said]) => code === 503 && said), f);
     if (f.what === 'roll ends' && !f.rough) { const from = faults.find(x => x.what === 'roll begins').t; moments.forEach((t, j) => j && t > from && t < f.t && must('U1 finality never pauses 5 s in a roll', t - moments[j - 1] < 5000, t - moments[j - 1], { t })); }
   }
@@ -555,7 +578,7 @@ export function check(record) {
     must('R6 E4 a failed payment takes no later deposit', place.get(p.id).paid, place.get(p.id), rowsOf.get(p.from).map(x => [x.height, x.fork, x.p.amount, x.paid]), { t: b.head.time });
   // C10: a follower that is ready, and not cut off, has what was committed on its fork 5 s ago.
   for (const r of of('status')) if (r.n >= 7 && r.json.ready && !r.json.cut_off) must('C10 a follower is current', !(blocks.get(`${r.json.fork}/${r.json.height + 1}`)?.seen < r.t0 - 5000), r);
-  return { broken, counts, t00, summary: { yields, refusals: of('deposit').filter(r => r.code === 422).length, rolled: faults.filter(f => f.what === 'rolled').length, lostEntries: lost.length, lostResets: lostResets.length, renewals: log.filter(e => e.renewal).length, votes: of('vote').length, orders: debts.size, deposits: credited.size, claims: movements.filter(m => m.kind === 'claim').length, ballast: [...seqOf.keys()].reduce((n, id) => n + (batches.get(id)?.ballast[1] ?? 0), 0), ...Object.fromEntries(['SIGKILL', 'SIGTERM', 'pause', 'cut', 'reboot', 'power cut', 'lost', 'member lost', 'anchor restored', 'waiver'].map(w => [w, faults.filter(f => f.what === w).length])), lines: record.length, forks: fork, top, payments: place.size, revoked, faults: faults.filter(f => /^(SIG|pause|cut|split|no anchor|missed|needed|notice|outage)/.test(f.what)).length } };
+  return { broken, counts, t00, summary: { replays: [...batches.values()].filter(b => seqOf.has(b.id) && b.payments.some(p => kindOf(p) === 'owed')).length, transfers: paidRefs.size, lists: log.filter(e => e.fact?.kind === 'suspended').length, rescues: log.filter(e => e.fact?.kind === 'rescue').length, takeovers: faults.filter(f => f.what === 'took over').length, pauses, refusals: of('deposit').filter(r => r.code === 422).length, rolled: faults.filter(f => f.what === 'rolled').length, lostEntries: lost.length, lostResets: lostResets.length, renewals: log.filter(e => e.renewal).length, votes: of('vote').length, orders: debts.size, deposits: credited.size, claims: movements.filter(m => m.kind === 'claim').length, ballast: [...seqOf.keys()].reduce((n, id) => n + (batches.get(id)?.ballast[1] ?? 0), 0), ...Object.fromEntries(['SIGKILL', 'SIGTERM', 'pause', 'cut', 'reboot', 'power cut', 'lost', 'member lost', 'anchor restored', 'waiver'].map(w => [w, faults.filter(f => f.what === w).length])), lines: record.length, forks: fork, top, payments: place.size, revoked, faults: faults.filter(f => /^(SIG|pause|cut|split|no anchor|missed|needed|notice|outage)/.test(f.what)).length } };
 }
 if (process.argv[1].endsWith('check.mjs')) {
   const { broken, counts, summary, t00 } = check(await read(process.argv[2])), show = +(process.argv[3] ?? 2);

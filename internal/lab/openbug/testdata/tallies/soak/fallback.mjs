@@ -35,7 +35,7 @@ repro(async () => {
   if (env.OLD) {
     if (env.LATE) { c.start(old); await sleep(3000); }
     for (const p of [...c.members, ...joiners]) { await c.stop(p, 'SIGTERM'); p.binary = fresh; c.start(p); await ready(p); await sleep(1500); }
-    execFileSync(fresh, ['rules', 'propose', 'protocol=7', '--notice', '0s', ...c.operator]);
+    execFileSync(fresh, ['rules', 'propose', 'protocol=8', '--notice', '0s', ...c.operator]);
     say(`${execFileSync(fresh, ['rules', 'approve', (await call(c.anchor.api + '/v1/rules')).json.proposal.id, '--devnet', c.dir + '/net'])}`);
     await sleep(2000); c.start(old); await sleep(5000); await c.stop(old, 'SIGTERM'); old.binary = fresh;
   }

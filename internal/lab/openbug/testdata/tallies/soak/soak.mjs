@@ -2,14 +2,13 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import { execFileSync, spawn } from 'node:child_process';
-import { cluster, isolate, call, stream, sleep, sign, wallet, keyOf, until, idOf, sha, bytes, BULK } from '../lib/cluster.mjs';
+import { cluster, isolate, call, stream, sleep, sign, wallet, keyOf, until, idOf, sha, bytes, BULK, draws } from '../lib/cluster.mjs';
 import { tap } from '../lib/tap.mjs';
 import { wallets } from './wallets.mjs';
 import { money } from './money.mjs';
 isolate();
 const [dir, seconds, seed, rate = 50] = process.argv.slice(2).map((x, i) => i ? +x : x), env = process.env;
-let state = seed * 2654435761 >>> 0;
-const fr = () => { state = state + 0x6D2B79F5 | 0; let t = Math.imul(state ^ state >>> 15, 1 | state); t = t + Math.imul(t ^ t >>> 7, 61 | t) ^ t; return ((t ^ t >>> 14) >>> 0) / 2 ** 32; };
+const fr = draws(seed);
 const R = Math.random, pick = (a, r = R) => a[Math.floor(r() * a.length)], between = (a, b, r = fr) => a + r() * (b - a);
 fs.rmSync(dir, { recursive: true, force: true }); fs.mkdirSync(dir, { recursive: true });
 const fd = fs.openSync(dir + '/record.jsonl', 'w'); let lines = [];
@@ -21,9 +20,10 @@ const isOld = o => env.UPGRADE && authors(o).some(i => !(oldUntil.get(i) < (o.t0
 const began = Date.now(), note = (what, n, more) => { rec({ k: 'fault', what, n, ...more }); console.log(process.uptime().toFixed(1), what, n ?? '', more ? JSON.stringify(more).slice(0, 1500) : ''); };
 // The seed draws the chain's settings too. Ballast is bulk load among wallets 0-63, so that nodes seal indexes and delete files.
 const draw = (name, ...choices) => { const x = pick(choices, fr); return env[name] ?? x; };
-const set = { epoch: draw('EPOCH', '3s', '4s'), interval: draw('INTERVAL', '200ms', '500ms'), snap: draw('SNAP', 16, 32), table: draw('TABLE', 256, 1024, 8192), lag: +draw('LAG', 0, 0, 1500), ballast: +draw('BALLAST', 0, 0, 5000), pruning: draw('PRUNING', '2,4,7', '0,2,3,4,6,7').split(',').map(Number), archives: (env.ARCHIVES ?? '8').split(',').map(Number) };
+const set = { epoch: draw('EPOCH', '3s', '4s'), interval: draw('INTERVAL', '100ms', '100ms', '500ms'), snap: draw('SNAP', 16, 32), table: draw('TABLE', 256, 1024, 8192), lag: +draw('LAG', 0, 0, 1500), ballast: +draw('BALLAST', 0, 0, 5000), pruning: draw('PRUNING', '2,4,7', '0,2,3,4,6,7').split(',').map(Number), archives: (env.ARCHIVES ?? '8').split(',').map(Number) };
 // Nodes 0-6 validate, leave and join. 7 and 9 follow, and 8 is an archive. Nodes 1 and 5 keep their disks.
-const c = cluster({ wallets: 256, nodes: 10, standby: 3, first: env.UPGRADE && env.OLD, dir, epoch: set.epoch, flags: ['--uneven', '--block-interval', set.interval, '--snapshot-every', set.snap, '--order-table', set.table, ...(env.FLAGS?.split(' ') ?? [])],
+// With SIGNERS, nodes 0 to 3 have signers, and 9 is the standby of 0.
+const c = cluster({ ...env.SIGNERS && { signed: [0, 1, 2, 3], twins: { 9: 0 } }, wallets: 256, nodes: 10, standby: 3, first: env.UPGRADE && env.OLD, dir, epoch: set.epoch, flags: ['--uneven', '--block-interval', set.interval, '--snapshot-every', set.snap, '--order-table', set.table, ...(env.FLAGS?.split(' ') ?? [])],
   tune: (i, s) => set.pruning.includes(i) ? s.replace("'2GiB'", "'64KiB'") : set.archives.includes(i) ? s.replace("'2GiB'", "'64KiB'").replace('keep = false', `keep = true\nsources = [${[1, 5, ...set.archives.filter(j => j !== i)].map(j => `'http://127.0.1.${j + 1}:7101'`)}]`) : s,
   onExit: (p, code) => { note('EXIT', p.i, { code, last: fs.readFileSync(`${dir}/${p.i}.log`, 'utf8').slice(-600) }); setTimeout(() => p.busy || start(p), 2000); } });
 const { nodes, anchor, members } = c;
@@ -46,7 +46,7 @@ const ballast = new Set(funded.slice(0, 64).map(w => w.address)), rich = funded.
 rec({ k: 'genesis', genesis, accounts: funded.map(w => w.address), ballast: [...ballast], books: funded.slice(252).map(w => w.address), keys: nodes.map(n => n.key), set, cap, skew: +(env.SKEW ?? 0) }); console.log(JSON.stringify(set));
 let loading = true, reading = true;
 const heard = new Set(); tap(c, (n, v) => { if (!heard.has(v.signature)) { heard.add(v.signature); rec({ k: 'vote', n: n.i, inc: n.inc, v }); } });
-c.enact('escrow=true', `max_outflow=${cap}`).then(r => note('escrow', undefined, r.code ? r : {}));
+c.enact('escrow=true', `max_outflow=${cap}`, ...env.SUSPEND ? ['suspend_after=' + env.SUSPEND] : []).then(r => note('escrow', undefined, r.code ? r : {}));
 if (set.ballast) c.cli('load', '--cluster', dir + '/net', '--wallets', 64, '--rate', set.ballast, '--for', `${seconds}s`, '--no-judge', '--drain', '5s', '--out', dir + '/net/load.rec').then(r => note('ballast ended', undefined, { text: r.text.slice(-200) }));
 async function ask(k, n, route, more = {}, options) {
   const inc = n.inc, r = await call(n.api + route, options);
@@ -122,7 +122,8 @@ const subject = () => hot.length && R() < .35 ? pick(R() < .3 ? hot : hot.slice(
 const receipt = (p, n, more) => ask('receipt', n, `/v1/payments/${p.id}`, { id: p.id, ...more });
 await sleep(300);
 const busy = money({ c, rec, ask, any, every, make, track, post, sure, rich, deposits, payers: funded.slice(124, 136), converts: funded.slice(136, 252), loading: () => loading, rate });
-if (env.WALLETS !== '0') wallets({ c, rec, every, loading: () => loading, rich, keys: funded.map((w, i) => ({ ...w, i })).slice(252), subject, began });
+const startWallets = () => env.WALLETS !== '0' && wallets({ c, rec, every, loading: () => loading, rich, keys: funded.map((w, i) => ({ ...w, i })).slice(252), subject, began });
+if (!env.UPGRADE) startWallets();
 every(30, () => { const p = subject(); return receipt(p, where(p)); }, 4);
 every(10, async () => { const p = all.at(-1), n = where(p); for (let i = 0; i < 120 && reading; i++) { if (['final', 'dropped'].includes((await receipt(p, n)).json.status)) break; await sleep(400); } }, 30);
 every(200, () => { const p = subject(), wait = pick(['committed', 'final']), timeout = pick([1000, 8000]); return ask('receipt', where(p), `/v1/payments/${p.id}?wait=${wait}&timeout=${timeout}ms`, { id: p.id, wait, timeout }, { ms: 14000 }); }, 20);
@@ -236,7 +237,7 @@ function copyData(p, name) { rm(p, name); try { fs.cpSync(p.home + '/data', `${p
 async function backup() { await Promise.all(members.map(m => m.job)); for (const m of members) if ((await call(m.api + '/readyz')).code !== 200 || !copyData(m, 'old')) return false; note('anchor backup'); return true; }
 function putBack() { const whole = members.map(m => { rm(m, 'data'); cutPower(m); const w = fr() < .75; w ? fs.renameSync(m.home + '/old', m.home + '/data') : rm(m, 'old'); return w; }); note('anchor restored', undefined, { whole }); }
 let leader; every(500, async () => { leader = members[+(await c.status(anchor)).group?.leader?.slice(-1) - 1] ?? leader; });
-async function resync() { for (const n of nodes) { const r = await call(`${anchor.api}/v1/keys/${n.key}`); if (r.code === 200) n.stake = r.json.stake; } }
+async function resync() { for (const n of nodes.slice(0, 7)) { const r = await call(`${anchor.api}/v1/keys/${n.key}`); if (r.code === 200) n.stake = r.json.stake; } }
 const shuffled = a => a.map(x => [fr(), x]).sort((x, y) => x[0] - y[0]).map(x => x[1]);
 const under = share => { const g = []; for (const n of shuffled(nodes.filter(n => n.stake))) if (!n.dead && stakeOf([...g, n, ...nodes.filter(m => m.dead)]) < (env.DEAD ? share + .03 : share) * stakeOf(nodes)) g.push(n); return g; };
 const even = async () => { await Promise.all(running); await resync(); if (!under(.3).length || nodes.filter(n => n.stake).length < 5) { await enrol(nodes.slice(0, 7).map(n => [n, Math.floor(between(4000, 7000))])); await calm(60); } };
@@ -245,7 +246,7 @@ const menu = (env.KINDS ?? 'kill,kill,term,twice,away,pause,pause,cut,cut,deaf,w
 function hurt(p, f) { if (p.busy) return; p.busy = true; const job = p.job = f(p).finally(() => { p.busy = false; start(p); running.delete(job); }); running.add(job); }
 // One member is hurt at a time, and most often the leader.
 const hurtMember = () => { const m = pick([leader, leader, ...members], fr), kind = pick(Object.keys(memberKinds), fr); if (m && !members.some(m => m.busy)) hurt(m, memberKinds[kind]); };
-const trouble = () => menu[0] && (fr() < +(env.ANCHOR ?? .35) ? hurtMember() : hurt(pick([...nodes, nodes[7], nodes[8]], fr), kinds[pick(menu, fr)]));
+const trouble = () => menu[0] && (c.signers.length && fr() < .15 ? hurt(pick(c.signers, fr), kinds[pick(['kill', 'pause', 'reboot', 'bounce'], fr)]) : fr() < +(env.ANCHOR ?? .35) ? hurtMember() : hurt(pick([...nodes, nodes[7], nodes[8]], fr), kinds[pick(menu, fr)]));
 // Rules change now and then. With RULES=all, more of them do, and more often.
 const wild = env.RULES === 'all' ? () => [`max_batch=${pick([40, 150, 524288])}`, `max_batch=${pick([40, 150, 524288])}`, `block_interval=${pick([100, 300, 700])}ms`, `fee_account=${pick([funded[130], funded[250]]).address}`, 'escrow=false', ...env.MORE_RULES ? [0, 1].flatMap(() => [`epoch=${pick([2, 3, 5])}s`, `max_validators=${pick([4, 5, 7, 150])}`, `max_validators=${pick([3, 6, 150])}`, `new_accounts=${pick([1, 1000])}`]) : []] : undefined;
 if (env.RULES !== '0') every(wild ? 6000 : 25000, async () => { if (loading && !switching && Date.now() - began > 20000) { const what = pick([`fee=${pick([0, 1, 2, 7])}`, `opening_fee=${pick([0, 5, 11])}`, `order_table=${pick([256, 1024, 4096])}`, ...wild?.() ?? []]); if (what === 'escrow=false') note('closing'); const r = await c.enact(what, ...wild && what !== 'escrow=false' ? ['escrow=true'] : []); note('rules', undefined, { set: what, rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } });
@@ -260,7 +261,52 @@ async function settle(seconds) {
   const top = Math.max(...nodes.map(n => n.last?.height ?? 0)), from = (await c.status(anchor)).checkpoint?.height ?? top;
   await until('anchoring', seconds, async () => { const s = await c.status(anchor); return s.checkpoint && s.checkpoint.fork === s.fork && s.checkpoint.height > from + 4 && s.registrations.anchored === s.registrations.posted; }).then(() => note('anchoring'), async () => (stuck = true) && note('STUCK', undefined, { anchor: await c.status(anchor), nodes: await Promise.all(nodes.map(async n => (await call(n.api + '/readyz')).json)) }));
 }
+// Each half-failure befalls a site: under a third of the stake, a member of the anchor, and perhaps followers.
+const lasting = async (heal, ms) => { await sleep(ms); heal(); };
+const halves = {
+  mute: (site, rest, ms) => lasting(c.cut(site, rest, true), ms),
+  deaf: (site, rest, ms) => lasting(c.cut(rest, site, true), ms),
+  apart: (site, rest, ms) => lasting(c.cut(site, [...shuffled(rest.filter(p => !p.member)).slice(0, 3), rest.find(p => p.member)]), ms),
+  lossy: (site, rest, ms) => lasting(c.cut(site, rest, false, pick([5, 5, 20], fr)), ms),
+  async flapping(site, rest, ms) { for (const end = Date.now() + ms; Date.now() < end; await sleep(between(200, 2000))) await lasting(c.cut(site, rest), between(200, 2000)); },
+  async freezes(site, rest, ms) { for (const end = Date.now() + ms; Date.now() < end; await sleep(between(0, 1000))) await Promise.all(site.filter(() => fr() < .6).map(p => { note('pause', p.i); c.pause(p); return lasting(() => { note('resume', p.i); c.resume(p); }, between(1000, 5000)); })); },
+};
+const metric = async (n, name) => +new RegExp(`^kestrel_${name} (.*)`, 'm').exec((await call(n.api + '/metrics', { raw: true, ms: 1500 })).json)?.[1];
 const episodes = {
+  // One or two half-failures at once, perhaps through a reset.
+  async half() {
+    await even(); const member = pick([leader ?? members[0], ...members], fr), site = [...under(.3), ...nodes.slice(7).filter(() => fr() < .3), member], rest = [...nodes, ...members].filter(p => !site.includes(p));
+    const names = shuffled(Object.keys(halves)).slice(0, pick([1, 2], fr)), reset = fr() < .4, ms = between(8000, 16000), from = Date.now(), fork = await forkNow();
+    note('half', undefined, { kinds: names, site: site.map(p => p.i), reset }); member.apart = true;
+    const forced = async () => { await sleep(between(0, 3000)); await hold(true); await enrol([[nodes[1], nodes[1].stake + 1]]); await opened(fork); await hold(false); };
+    await Promise.all([...names.map(name => halves[name](site, rest, ms)), reset && forced()]); member.apart = false;
+    await sleep(2000); note('half ends', undefined, { kinds: names.join('+'), from, reset });
+  },
+  // The active node of a pair is lost, perhaps amid a half-failure or a restore of the anchor, and later returns.
+  async takeover() {
+    await even(); const [active, standby] = await metric(nodes[0], 'standby') ? [nodes[9], nodes[0]] : [nodes[0], nodes[9]], how = pick(['kill', 'pause', 'cut', 'mute', 'handover'], fr), beside = pick(['', '', 'restore', 'reset'], fr);
+    if (!nodes[0].stake || (beside === 'restore' && !await backup())) return;
+    note('takeover', active.i, { how, beside }); active.busy = true; const all = [...others([active]), ...members], meanwhile = beside === 'reset' && episodes.reset(); await sleep(between(0, beside === 'reset' ? 8000 : 2000));
+    const back = { kill: async () => (await stop(active), () => start(active)), pause: () => (note('pause', active.i), c.pause(active), () => (note('resume', active.i), c.resume(active))), cut: () => c.cut([active], all), mute: () => c.cut([active], [...all, active.keeper], true), handover: async () => (await c.cli('signer', 'handover', '--home', active.keeper.home), () => {}) };
+    const undo = await back[how]();
+    if (beside === 'restore') { await sleep(between(0, 1500)); await stop(anchor); putBack(); start(anchor); await signing(); }
+    await meanwhile; await Promise.all(running);
+    const votes = await until('a takeover', 40, async () => await metric(standby, 'standby') === 0 && await metric(standby, 'voting')).catch(() => false);
+    if (votes) note('took over', standby.i);
+    note('takeover ends', undefined, { votes: !!votes || how === 'handover' || beside === 'reset' }); undo(); active.busy = false;
+  },
+  // Up to half of the stake is lost at once. The anchor must rescue the chain, and take them back when they return.
+  async rescue() {
+    await even(); const lost = under(.55).filter(n => !n.twin), how = pick(['kill', 'cut', 'pause'], fr); if (3 * stakeOf(lost) < stakeOf(nodes)) return;
+    note('half lost', undefined, { lost: lost.map(n => n.i), how });
+    const heal = how === 'cut' ? c.cut(lost, [...others(lost), ...members]) : () => {};
+    for (const n of lost) if (how === 'kill') await stop(n); else if (how === 'pause') { note('pause', n.i); c.pause(n); }
+    const fork = await forkNow(), final = await until('a rescue', 60, async () => (await c.status(anchor)).checkpoint?.fork > fork).catch(() => false);
+    note('rescue ends', undefined, { final }); await sleep(between(0, 4000));
+    if (fr() < .5) { await stop(anchor); start(anchor); await sleep(between(0, 4000)); }
+    heal(); for (const n of lost) if (how === 'pause') { note('resume', n.i); c.resume(n); } else start(n);
+    await until('their return', 90, async () => !(await suspendedKeys()).length);
+  },
   // Everything is down for 21 minutes, 75 minutes or a day, perhaps with blocks unanchored or in mid-reset.
   async night() {
     await Promise.all(running); const mid = fr() < .6, all = [anchor, ...nodes], lasts = pick([1260, 4500, 4500, 90000], fr);
@@ -401,7 +447,8 @@ const episodes = {
     if (again) { await enrol([[next[0], next[0].stake + 1]]); await opened(fork + 1); await hold(false); }
   },
 };
-const plan = (env.EPISODES ?? 'plain,plain,single,members,members,reset,reset,thin,cold,fallback,fallback,fallback,blackout,power,reboots,missed,notice,outage').split(',');
+const suspendedKeys = async () => (await until('candidates', 30, async () => { const r = await call(anchor.api + '/v1/candidates', { headers: c.auth }); return r.code === 200 && (r.json.candidates ?? r.json); })).filter(x => x.suspended);
+const plan = (env.EPISODES ?? 'half,half,rescue,plain,plain,single,members,members,reset,reset,thin,cold,fallback,fallback,fallback,blackout,power,reboots,missed,notice,outage').split(',');
 await sleep(2000);
 // UPGRADE rolls from $OLD by CHANGELOG.md's steps. With calm nothing else fails until the switch, and with rough an episode comes between some steps.
 async function upgrade() {
@@ -421,18 +468,18 @@ async function upgrade() {
   for (const n of [pick(nodes.slice(0, 7), fr), nodes[8]]) { await roll(n, env.OLD); await sleep(2000); await roll(n, env.KESTREL); }
   switching = late.busy = true; await sleep(1500);
   if (!rough) { // The switch must wait for a member that has gone back.
-    c.operator[3] = 'Bearer ' + anchor.token; await roll(back, env.OLD); await sleep(2000); note('switch begins'); const { code } = await c.enact('protocol=7'); await sleep(5000);
+    c.operator[3] = 'Bearer ' + anchor.token; await roll(back, env.OLD); await sleep(2000); note('switch begins'); const { code } = await c.enact('protocol=8'); await sleep(5000);
     note('switch held', undefined, { rc: code, on: await until('rules', 10, async () => (await call(anchor.api + '/v1/rules')).json.in_force?.protocol) }); await roll(back, env.KESTREL); c.operator[3] = anchor.token;
   }
   const restores = rough && fr() < .6 && await backup();
   const meanwhile = rough && fr() < .7 && episode(pick(['reset', 'fallback', 'members', 'thin'], fr)); if (meanwhile) await sleep(between(0, 9000));
   note('switch begins');
-  await until('protocol 7', 90, async () => { const { in_force, changes } = (await call(anchor.api + '/v1/rules')).json; if (in_force?.protocol === '7') return true; if (in_force && !/"protocol":"7"/.test(JSON.stringify(changes ?? []))) { const r = await c.enact('protocol=7'); note('rules', undefined, { set: 'protocol=7', rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } await sleep(500); });
+  await until('protocol 8', 90, async () => { const { in_force, changes } = (await call(anchor.api + '/v1/rules')).json; if (in_force?.protocol === '8') return true; if (in_force && !/"protocol":"8"/.test(JSON.stringify(changes ?? []))) { const r = await c.enact('protocol=8'); note('rules', undefined, { set: 'protocol=8', rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } await sleep(500); });
   note('switched');
   if (restores) { await sleep(between(0, 1500)); await stop(anchor); putBack(); start(anchor); await signing(); } // to a backup from before the switch
   await meanwhile; await calm(60); switching = false; await sleep(3000);
   note('left behind', late.i, { answers: await Promise.all(['/readyz', '/v1/blocks/1', '/v1/accounts/' + rich[0].address].map(async route => { const r = await call(late.api + route); return [r.code, /too_old/.test(JSON.stringify(r.json))]; })) });
-  await roll(late, env.KESTREL); note('roll ends', undefined, { rough }); c.walletTool = env.KESTREL; oldUntil.set('wallets', Date.now());
+  await roll(late, env.KESTREL); note('roll ends', undefined, { rough }); c.walletTool = env.KESTREL; oldUntil.set('wallets', Date.now()); startWallets();
   await episode('reset'); await episode('fallback');
 }
 if (env.UPGRADE) await upgrade().catch(async e => note('EPISODE FAILED', undefined, { why: e.message, anchor: await c.status(anchor) }));
@@ -440,7 +487,7 @@ if (env.UPGRADE) await upgrade().catch(async e => note('EPISODE FAILED', undefin
 if (env.DEAD) { await even(); nodes[6].dead = true; await stop(nodes[6]); }
 while (process.uptime() < seconds) { const name = pick(plan, fr); note('== ' + name); try { await episodes[name](); } catch (e) { note('EPISODE FAILED', undefined, { why: e.message, anchor: await c.status(anchor) }); break; } if (fr() < .7 || !['plain', 'reset', 'reboots'].includes(name)) { await calm(60); await resync(); if (stuck) break; } }
 if (stuck) { stuck = false; await calm(70); if (stuck) { flush(); process.exit(0); } }
-await calm(130); loading = false; note('drain');
+await calm(130); const stillOut = await until('all are back', 70, async () => !(await suspendedKeys()).length).then(() => [], suspendedKeys); loading = false; note('drain');
 await until('drain', 45, () => rich.every(w => !w.slots || w.settled >= w.nonce)).catch(() => note('UNDRAINED', undefined, { senders: rich.filter(w => w.settled < w.nonce).map(w => [w.address, w.settled, w.nonce]).slice(0, 5) }));
 await busy.finish(); await sleep(4000); note('sweep');
 // The last word of every node on what was rolled back, and on a sample of the rest.
@@ -453,5 +500,5 @@ for (let from = 0, r; (r = (await call(`${anchor.api}/v1/log?from=${from}`)).jso
 await busy.last();
 // A node that gets a waiver restarts inside its process, and only its log says so.
 for (const n of nodes) for (const m of fs.readFileSync(`${dir}/${n.i}.log`, 'utf8').matchAll(/time=(\S+) level=WARN msg="starting afresh"/g)) rec({ k: 'fault', what: 'waiver', n: n.i, t: Date.parse(m[1]) });
-note('end', undefined, { top, payments: all.length }); flush();
+note('end', undefined, { top, payments: all.length, suspended: stillOut }); flush();
 process.exit(0);
