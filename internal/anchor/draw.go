@@ -1,6 +1,13 @@
 package anchor
 
-import "harbor.example/kestrel/chain"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// So many deputies are drawn that one nearly always serves. They come from their own range of rotas.
+const deputies, deputyRange = 8, 1 << 62
 
 // DrawSpan is how many blocks share their first turns' draw, once the cursor has moved among them.
 const DrawSpan = 16
@@ -26,6 +33,17 @@ func (l *Log) Turns(parent chain.Header, height chain.Height, blocks Blocks) (tu
 		}
 	}
 	return turns, sure
+}
+
+// Deputies returns who may take the first turn at a height above parent if it is ceded, in the order of their claims.
+// They are drawn as the first lap is, and there are none if that is a guess.
+func (l *Log) Deputies(parent chain.Header, height chain.Height, blocks Blocks) []chain.Key {
+	cursor, sure := l.firstMove(parent, SpanAbove(height), blocks)
+	if !sure || (cursor != parent.Cursor && cursor < l.FirstCursor()) {
+		return nil
+	}
+	hasLeft := func(key chain.Key) bool { return !l.SetAt(parent.Cursor).Has(key) }
+	return slices.DeleteFunc(l.Rota(parent.Fork, cursor, height|deputyRange)[:deputies], hasLeft)
 }
 
 // firstMove returns the cursor after its first move above a height and up to a block, or the block's if it made none.

@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/duty/admit"
 	"harbor.example/kestrel/internal/replica/duty/anchornews"
 	"harbor.example/kestrel/internal/replica/duty/courier"
@@ -57,7 +58,10 @@ type duties struct {
 
 func (r *Replica) joinDuties() {
 	cfg := &r.cfg
-	r.Height.Config = height.Config{Basis: r.basis, Peers: r.Peers, Proposals: r.proposals}
+	r.Height.Config = height.Config{
+		Basis: r.basis, Peers: r.Peers, Proposals: r.proposals, Ceding: r.ceding,
+		HasDeputies: func() bool { return r.basis.Anchor.Allows(release.Deputies) && r.net.Gatherer.Large() },
+	}
 	r.Permit.Config = permit.Config{
 		Basis: r.basis, Copy: r.anchorLog, Signing: r.signing, Start: r.start, Freshness: r.freshness, Net: r.net, Height: &r.Height,
 	}

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/internal/replica/archives"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/cede"
 	"harbor.example/kestrel/internal/replica/checker"
 	"harbor.example/kestrel/internal/replica/duty/courier"
 	"harbor.example/kestrel/internal/replica/follow"
@@ -35,6 +36,7 @@ type machines struct {
 	start     *startup.Machine
 	freshness *startup.Freshness
 	proposals *proposals.Table
+	ceding    *cede.Machine
 
 	Peers   *peers.Table
 	Tree    *follow.Tree
@@ -193,6 +195,7 @@ func (r *Replica) openTree() {
 }
 
 func (r *Replica) openProposals() {
+	r.ceding = cede.New(cede.Config{Clock: r.basis.Clock, QuorumTrip: r.net.Gatherer.QuorumTrip, Takes: r.Progress.TurnTakes})
 	r.proposals = proposals.New(proposals.Config{
 		ChainID: r.basis.ChainID, Self: r.voter(), Verifier: r.basis.Verifier, Log: r.basis.Log,
 		CheckNext: r.basis.CheckNext, Orphan: r.Orphans.LearnProposed, Verify: r.Checks.Certificate, Proposer: r.Height.ProposerAfter, Expect: r.expectBatch,

@@ -83,6 +83,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.Height.Set, r.Orphans.Carry.Progress().Path))
 		r.Orphans.Step()
 		r.Progress.NoteOwnPace()
+		r.Progress.OfferTurns(r.Permit.Voting())
 		r.hearEarlyProposals()
 		r.Courier.CheckRebuiltBodies()
 		if r.Upkeep.HasRoomForBlocks() && r.Tree.InMesh() {

@@ -48,6 +48,8 @@ const (
 	Rests Protocol = 8
 	// Pulses let validators give up on a silent one sooner than an earlier build sends a heartbeat.
 	Pulses Protocol = 8
+	// Deputies take the first turns that slower validators cede.
+	Deputies Protocol = 8
 	// KeptCommits let a validator's saved commit stand in for a plain notice.
 	KeptCommits Protocol = 8
 	// Lines lead from each validator to each member of the anchor. With them a follower may publish before its leader.

@@ -38,6 +38,8 @@ type Status struct {
 	Replaying bool `json:"replaying,omitempty"`
 	// Slow says that its disk or its cores do not keep up, or that it is on probation, so that others may pass over its turns and its senders.
 	Slow bool `json:"slow,omitempty"`
+	// Turns is its word on who proposes first at the coming heights.
+	Turns Turns `json:"turns,omitzero"`
 	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
 	Swamped bool `json:"swamped,omitempty"`
 	// Vouches are carried tips that it has on disk with all before them, and whose states it serves.

@@ -9,7 +9,6 @@
 package gather
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -146,7 +145,7 @@ func (g *Gatherer) LinkDown(key chain.Key) {
 // Step does what is due. allowed says that the node is a member and its peers know of tracks, and late that its round has lasted too long.
 func (g *Gatherer) Step(allowed, late bool) {
 	was := g.on
-	g.on, g.late = allowed && g.cfg.Set().Len() > cmp.Or(g.cfg.From, gatherFrom), late
+	g.on, g.late = allowed && g.Large(), late
 	if (g.on || was) && (g.on != was || g.cfg.Clock.Every(&g.reviewed, reviewEvery)) {
 		g.concludeAudits()
 		g.concludeDeliveries()

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/basis"
+	"harbor.example/kestrel/internal/replica/cede"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
 	"harbor.example/kestrel/internal/replica/pace"
@@ -20,6 +21,9 @@ type Config struct {
 	*basis.Basis
 	Peers     *peers.Table
 	Proposals *proposals.Table
+	Ceding    *cede.Machine
+	// HasDeputies reports that the set's first turns may be ceded.
+	HasDeputies func() bool
 }
 
 // Current is the height after the head.
@@ -48,8 +52,9 @@ type State struct {
 	Mine []chain.Vote
 
 	parent chain.Header
-	// rotas are for this height and the next ones, as far as this set can tell.
-	rotas [spread.HeightsStreamed]chain.Rota
+	// These are for this height and the next ones, as far as this set can tell.
+	rotas    [spread.HeightsStreamed]chain.Rota
+	deputies [spread.HeightsStreamed][]chain.Key
 }
 
 // Round returns the present one.

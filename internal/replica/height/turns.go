@@ -71,7 +71,19 @@ func (c *Current) turnsAt(number chain.Height) (rota chain.Rota, sure bool) {
 
 // ProposerOf returns the validator whose turn a round of this height is.
 func (c *Current) ProposerOf(round chain.Round) chain.Key {
-	return c.RotaAt(c.Number).Proposer(round)
+	return c.ProposerAt(c.Number, round)
+}
+
+// ProposerAt is ProposerOf for this height or one of the next few.
+func (c *Current) ProposerAt(number chain.Height, round chain.Round) chain.Key {
+	drawn := c.RotaAt(number).Proposer(round)
+	if round > 0 {
+		return drawn
+	}
+	if prop := c.ProposalAt(0); prop != nil && number == c.Number && c.HasDeputies() {
+		return prop.Proposer
+	}
+	return c.firstTurn(number, drawn, func() []chain.Key { return c.deputiesAt(number) })
 }
 
 // ProposerAfter is as Proposer in proposals.Config.
@@ -83,7 +95,12 @@ func (c *Current) ProposerAfter(parent chain.Header, round chain.Round) (propose
 	if parent.Height >= c.Number {
 		rota, sure = c.Anchor.Turns(parent, parent.Height+1, c.HeaderAt)
 	}
-	return proposals.Proposer{Key: rota.Proposer(round), Guessed: !sure}, true
+	proposer = proposals.Proposer{Key: rota.Proposer(round), Drawn: rota.Proposer(round), Guessed: !sure}
+	if round == 0 {
+		proposer.Deputies = c.deputiesAfter(parent, parent.Height+1)
+		proposer.Key = c.firstTurn(parent.Height+1, proposer.Drawn, func() []chain.Key { return proposer.Deputies })
+	}
+	return proposer, true
 }
 
 // Proposes reports that a validator has the turn at a position, and that it is near enough for parts.
@@ -96,5 +113,6 @@ func (c *Current) Proposes(key chain.Key, at chain.Position) bool {
 	if at.Height == h.Number {
 		first = h.Round()
 	}
-	return at.Round >= first && at.Round <= first+proposals.RoundsAhead && c.RotaAt(at.Height).Proposer(at.Round) == key
+	return at.Round >= first && at.Round <= first+proposals.RoundsAhead &&
+		(c.RotaAt(at.Height).Proposer(at.Round) == key || c.ProposerAt(at.Height, at.Round) == key)
 }

@@ -35,6 +35,7 @@ type Peer struct {
 	// HasStatus says that one has come since it was linked.
 	HasStatus bool
 	StatusAt  chain.Time
+	word      word
 	// Voted is when it was linked, or last said that it votes.
 	Voted chain.Time
 	// Link changes whenever it may have missed messages, or restarted.
@@ -124,6 +125,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	t.hear(p)
 	if status != nil {
 		p.Status, p.HasStatus, p.StatusAt = *status, true, p.Heard
+		p.word = word{status.Fork, status.Turns}
 		if status.Voting {
 			p.Voted = p.Heard
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -83,6 +84,10 @@ type Table struct {
 // A Proposer is whose turn it is.
 type Proposer struct {
 	Key chain.Key
+	// Drawn is the same unless it has ceded the turn. It may propose even then, since it may just have taken its word back.
+	Drawn chain.Key
+	// Deputies could have the turn by other words than this node has heard.
+	Deputies []chain.Key
 	// Guessed says that this node lacks a block which the turns depend on, so another's signature shows no forgery.
 	Guessed bool
 }
@@ -104,13 +109,17 @@ func (t *Table) Hear(from chain.Key, signed *wire.Proposal) (*Proposal, error) {
 		if !expected {
 			return nil, nil
 		}
-		if !t.cfg.Verifier.Verify(vote.Claim(t.cfg.ChainID, proposer.Key)) {
-			if proposer.Guessed {
-				return nil, nil
-			}
+		signedBy := func(key chain.Key) bool { return t.cfg.Verifier.Verify(vote.Claim(t.cfg.ChainID, key)) }
+		switch {
+		case signedBy(proposer.Key):
+			p = t.Keep(signed, proposer.Key)
+		case len(proposer.Deputies) > 0 && signedBy(proposer.Drawn):
+			p = t.Keep(signed, proposer.Drawn)
+		case proposer.Guessed || slices.ContainsFunc(proposer.Deputies, signedBy):
+			return nil, nil
+		default:
 			return nil, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position)
 		}
-		p = t.Keep(signed, proposer.Key)
 	}
 	if p.Vote.Value != vote.Value {
 		v.Evidence.Accuse(from, p.Proposer, p.Vote, vote)

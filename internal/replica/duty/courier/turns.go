@@ -20,9 +20,8 @@ func (t Turns) Set() *chain.Set { return t.State.Set }
 
 // FirstUp returns the first proposer from a round on that could take its turn.
 func (t Turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
-	rota := t.RotaAt(number)
-	for i := range chain.Round(len(rota)) {
-		if key := rota.Proposer(round + i); t.Progress.ProposerPresence(key) == consensus.Up {
+	for i := range chain.Round(len(t.RotaAt(number))) {
+		if key := t.ProposerAt(number, round+i); t.Progress.ProposerPresence(key) == consensus.Up {
 			return key
 		}
 	}

@@ -91,6 +91,8 @@ func (b *Heart) period(stalled bool) time.Duration {
 	switch {
 	case b.told.SavedReset.IsZero() && !b.Permit.SavedReset().IsZero():
 		return 0 // the fork block waits for this
+	case b.takesTurnsBack():
+		return 0 // their deputies must hear before the height after next
 	case b.hasNews():
 		return b.Peers.Paced(b.Height.Set, newsHeartbeat, heartbeatGap/4)
 	case b.Permit.Voting() && stalled && !b.draftsBacklog():
@@ -107,6 +109,10 @@ func (b *Heart) hasNews() bool {
 	return (b.calls() && !told.Calls) || told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
 		told.Custody != b.Prove.Custody() && b.Prove.Custody() != nil || told.InTree == b.Tree.InMesh() || told.Slow != b.Peers.SaysSlow(b.Self) || !told.Cancelling && b.Spread.Owner.Cancelling() ||
 		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self) || told.Spared&^b.Net.Gatherer.Spared() != 0
+}
+
+func (b *Heart) takesTurnsBack() bool {
+	return b.told.Fork == b.Fork() && b.told.Turns.Cedes.Until > b.Height.Ceding.Word(b.Fork()).Cedes.Until
 }
 
 // draftsBacklog reports that the block is late only because it is large. No vote of this node's can have been lost yet.
@@ -136,5 +142,5 @@ func (b *Heart) Broadcast(news wire.News, subject wire.Subject) {
 // isAwaited reports that others may be waiting for some news, though it makes no quorum for a block.
 func (b *Heart) isAwaited(news wire.News) bool {
 	isNil := func(vote chain.Vote) bool { return vote.Value.IsZero() }
-	return b.hasNews() || b.Carrying() || b.Height.Rounds == nil || news.Status.Wish > 0 || slices.ContainsFunc(news.Votes, isNil)
+	return b.hasNews() || b.takesTurnsBack() || b.Carrying() || b.Height.Rounds == nil || news.Status.Wish > 0 || slices.ContainsFunc(news.Votes, isNil)
 }

@@ -41,7 +41,7 @@ func (b *Heart) keepPulse() {
 // checkProposers leaves a round trip before they would count as silent. Asking everyone would swamp each validator that stalls.
 func (b *Heart) checkProposers() {
 	if h := b.Height; b.Net.Gatherer.InUse() {
-		for _, key := range []chain.Key{h.ProposerOf(h.Round()), h.RotaAt(h.Number + 1).Proposer(0)} {
+		for _, key := range []chain.Key{h.ProposerOf(h.Round()), h.ProposerAt(h.Number+1, 0)} {
 			b.Net.Gatherer.Check(key, 2*b.Peers.Pulse(h.Set))
 		}
 	}

@@ -46,7 +46,11 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 	if block.Carrying {
 		return consensus.Accept
 	}
-	return j.Orphans.JudgeReplay(&b.Header, prop.Signed.Instalment)
+	verdict := j.Orphans.JudgeReplay(&b.Header, prop.Signed.Instalment)
+	if verdict == consensus.Accept && j.Orphans.Replay.Pauses() && j.Height.IsDeputed(round) {
+		return consensus.Refuse // a pause ends after a count of turns, which must all be drawn
+	}
+	return verdict
 }
 
 // judgeMandates puts a census ahead of the batches that the anchor's log calls for.

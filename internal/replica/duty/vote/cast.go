@@ -21,7 +21,9 @@ func (v *Voter) castBallot(b chain.Ballot) {
 
 // casting returns the call that counts and sends a vote of a height, once it is signed.
 func (v *Voter) casting(h *height.State) func(chain.Vote) {
+	asked := v.Now()
 	return func(vote chain.Vote) {
+		v.Height.Ceding.NoteSigning(v.Now().Sub(asked))
 		h.CountOwn(v.Self, vote)
 		v.Votes++
 		if vote.Value.IsZero() {

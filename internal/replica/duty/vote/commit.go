@@ -49,7 +49,7 @@ func (v *Voter) countTurns(cert *chain.Certificate) {
 			v.Turns, v.LostTurns = v.Turns+1, v.LostTurns+1
 		}
 	}
-	proposer := v.Height.ProposerOf(cert.Round)
+	proposer := v.Height.ProposerOfCommit(cert)
 	if proposer == v.Self {
 		v.Turns++
 	}

@@ -1,0 +1,21 @@
+package wire
+
+import "harbor.example/kestrel/chain"
+
+// Turns is a validator's word on the first turns of coming heights, on the fork of its status.
+type Turns struct {
+	// Takes is about how many milliseconds its turns take, or 0 if it can't tell.
+	Takes uint64 `json:"takes,omitempty"`
+	// It leaves its own to a deputy in Cedes, and will be others' deputy in Serves.
+	Cedes  Heights `json:"cedes,omitzero"`
+	Serves Heights `json:"serves,omitzero"`
+}
+
+// Heights begin at From, and end before Until.
+type Heights struct {
+	From  chain.Height `json:"from"`
+	Until chain.Height `json:"until"`
+}
+
+// Has reports that a height is among them.
+func (h Heights) Has(height chain.Height) bool { return h.From <= height && height < h.Until }
