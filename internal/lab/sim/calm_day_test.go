@@ -29,18 +29,19 @@ func calmDay(validators int) func(*plan) {
 // of it, and a tenth over a third. journal/deputies.md compares the stalls with the measured ones.
 func (w *world) robMachines() {
 	for rank, i := range w.dice.Perm(len(w.nodes)) {
-		w.rob(w.nodes[i], 0.55*math.Pow(float64(rank)/float64(len(w.nodes)), 3.5))
+		w.rob(w.nodes[i], 0.55*math.Pow(float64(rank+1)/float64(len(w.nodes)), 3.5))
 	}
 }
 
-// rob stalls a machine for a share of the time. Stalls grow with the share, and one in a hundred lasts ten times the usual one.
+// rob stalls a machine for a share of the time, and slows its jobs. Stalls grow with the share, and one in a hundred is ten times the usual one.
 func (w *world) rob(n *node, share float64) {
-	const spread = 1.0
 	usual := 2 + 30*share
+	mean := usual * math.Sqrt(math.E)
 	milliseconds := func(count float64) time.Duration { return time.Duration(math.Ceil(min(count, 1e6))) * time.Millisecond }
-	w.after(milliseconds(w.dice.ExpFloat64()*usual*math.Exp(spread*spread/2)*(1-share)/share), func() {
+	n.process.slowness = milliseconds(2 + 20*share)
+	w.after(milliseconds(w.dice.ExpFloat64()*mean*(1-share)/share), func() {
 		thaw := freeze([]*node{n})
-		w.after(milliseconds(usual*math.Exp(spread*w.dice.NormFloat64())), func() { thaw(); w.rob(n, share) })
+		w.after(milliseconds(usual*math.Exp(w.dice.NormFloat64())), func() { thaw(); w.rob(n, share) })
 	})
 }
 
@@ -49,6 +50,10 @@ func (w *world) timeBlocks(span time.Duration) (took []time.Duration) {
 	for end := w.now.Add(span); w.now < end; {
 		began := w.now
 		w.commitBlocks(1)
+		if h := w.model.head(); true { // DEBUG
+			p := w.nodeOf(w.nodes[0].process.replica.Height.ProposerAt(max(h.Height, w.nodes[0].process.replica.Height.Number), 0))
+			fmt.Println("DBG", h.Height, w.now.Sub(began), p, siteOf(p.index), p.process.slowness, w.rota(0, h.Height)[0] == p.id, p.process.replica.Height.Ceding.Word(0), statusOf(w.nodes[0]).Counters.ExtraRounds, w.model.batch(h.Tip.ID).header.Count)
+		}
 		took = append(took, w.now.Sub(began))
 	}
 	slices.Sort(took)
