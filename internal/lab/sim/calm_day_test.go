@@ -35,10 +35,10 @@ func (w *world) robMachines() {
 
 // rob stalls a machine for a share of the time, and slows its jobs. Stalls grow with the share, and one in a hundred is ten times the usual one.
 func (w *world) rob(n *node, share float64) {
-	usual := 2 + 30*share
+	usual := 2 + 40*share
 	mean := usual * math.Sqrt(math.E)
 	milliseconds := func(count float64) time.Duration { return time.Duration(math.Ceil(min(count, 1e6))) * time.Millisecond }
-	n.process.slowness = milliseconds(2 + 20*share)
+	n.process.slowness = milliseconds(60*share*share) - time.Millisecond
 	w.after(milliseconds(w.dice.ExpFloat64()*mean*(1-share)/share), func() {
 		thaw := freeze([]*node{n})
 		w.after(milliseconds(usual*math.Exp(w.dice.NormFloat64())), func() { thaw(); w.rob(n, share) })
@@ -50,10 +50,6 @@ func (w *world) timeBlocks(span time.Duration) (took []time.Duration) {
 	for end := w.now.Add(span); w.now < end; {
 		began := w.now
 		w.commitBlocks(1)
-		if h := w.model.head(); true { // DEBUG
-			p := w.nodeOf(w.nodes[0].process.replica.Height.ProposerAt(max(h.Height, w.nodes[0].process.replica.Height.Number), 0))
-			fmt.Println("DBG", h.Height, w.now.Sub(began), p, siteOf(p.index), p.process.slowness, w.rota(0, h.Height)[0] == p.id, p.process.replica.Height.Ceding.Word(0), statusOf(w.nodes[0]).Counters.ExtraRounds, w.model.batch(h.Tip.ID).header.Count)
-		}
 		took = append(took, w.now.Sub(began))
 	}
 	slices.Sort(took)

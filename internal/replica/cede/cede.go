@@ -133,7 +133,7 @@ func (m *Machine) extend(v View) {
 		return other != 0 && other < m.word.Takes && m.word.Takes-other >= margin
 	})
 	ahead := max(chainstate.Quickest(v.Interval).BlocksIn(notice), leastNotice)
-	if 2*quicker >= v.Set.Total() {
+	if 2*quicker >= v.Set.Whole() {
 		m.lengthen(&m.word.Cedes, ahead)
 	} else if !v.Slow {
 		m.lengthen(&m.word.Serves, ahead)
