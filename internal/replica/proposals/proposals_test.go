@@ -121,3 +121,23 @@ func TestReview(t *testing.T) {
 		}
 	}
 }
+
+func TestACededTurnIsTheDeputysOrStillItsOwners(t *testing.T) {
+	drawn, other := keys.TestWallet("proposals", 2), keys.TestWallet("proposals", 3)
+	for name, c := range map[string]struct {
+		by           chain.Signer
+		kept, forged bool
+	}{
+		"the deputy": {proposer, true, false}, "the one that was drawn": {drawn, true, false},
+		"another deputy": {other, false, false}, "anyone else": {relay, false, true},
+	} {
+		r := newRig()
+		r.cfg.Proposer = func(chain.Header, chain.Round) (Proposer, bool) {
+			return Proposer{Key: proposer.Public(), Drawn: drawn.Public(), Deputies: []chain.Key{other.Public(), proposer.Public()}}, true
+		}
+		kept, err := r.Hear(relay.Public(), signed(c.by, child(r.view.Head), 0))
+		if (kept != nil) != c.kept || (err != nil) != c.forged || (kept != nil && kept.Proposer != c.by.Public()) {
+			t.Errorf("%s: kept %v, with the error %v", name, kept, err)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// withDeputies has a small set behave as a large one does.
+func withDeputies(p *plan) {
+	acrossSites(10, false)(p)
+	p.gatherFrom = 1
+}
+
+// firstTurns has who was the first to send a proposal in round 0 of each height.
+type firstTurns struct {
+	w  *world
+	by map[slot]*node
+}
+
+func (w *world) watchFirstTurns() firstTurns {
+	turns := firstTurns{w, map[slot]*node{}}
+	w.drop(func(from, _ *node, m *wire.Message) bool {
+		if p := m.Proposal; p != nil && p.Round == 0 && turns.by[slot{p.Header.Fork, p.Header.Height}] == nil {
+			turns.by[slot{p.Header.Fork, p.Header.Height}] = from
+		}
+		return false
+	})
+	return turns
+}
+
+// next commits a block, and returns who was drawn for it and who proposed first, if any did.
+func (t firstTurns) next() (drawn, proposer *node) {
+	drawn = t.w.nodeOf(t.w.rotaAfter(t.w.model.head())[0])
+	t.w.commitBlocks(1)
+	head := t.w.model.head()
+	return drawn, t.by[slot{head.Fork, head.Height}]
+}
+
+func (t firstTurns) awaitDeputy() {
+	for range 100 {
+		if drawn, proposer := t.next(); proposer != nil && proposer != drawn {
+			return
+		}
+	}
+	t.w.expect(false, "no turn was ceded")
+}
+
+// proposesNext returns who has the first turn of the height after the head, by an honest node's view.
+func (w *world) proposesNext(viewer *node) *node {
+	h := &viewer.process.replica.Height
+	return w.nodeOf(h.ProposerAt(max(w.model.head().Height+1, h.Number), 0))
+}
+
+// misstate has some nodes' statuses go straight, with another word on their turns for each peer.
+func (w *world) misstate(liars []*node, word func(to *node) wire.Turns) {
+	forged := map[*wire.Message]bool{}
+	w.drop(func(from, to *node, m *wire.Message) bool {
+		if !slices.Contains(liars, from) || forged[m] || (m.Status == nil && m.Post == nil) {
+			return false
+		}
+		lie := *m
+		if lie.Status, lie.Post = nil, nil; m.Status != nil {
+			status := *m.Status
+			status.Turns, lie.Status = word(to), &status
+		}
+		if m.Post != nil {
+			lie.Post = &wire.Post{Pair: m.Post.Pair}
+		}
+		forged[&lie] = true
+		w.transmit(from.process, to, &lie)
+		return true
+	})
+}
+
+var always = wire.Heights{Until: 1 << 40}
+
+func TestFarAndStallingValidatorsCedeTheirTurnsAtNoCost(t *testing.T) {
+	t.Parallel()
+	play(t, 2, withDeputies, func(w *world) {
+		robbed := w.site(0)[0]
+		w.rob(robbed, 0.4)
+		turns, d := w.watchFirstTurns(), w.beginDay(nil)
+		w.runFor(3 * time.Second)
+		noSetback, ceded := w.expectNoSetback(), 0
+		for range 60 {
+			drawn, proposer := turns.next()
+			w.expect(proposer != robbed && siteOf(proposer.index) != 3, "%s has proposed", proposer)
+			if drawn != proposer {
+				ceded++
+			}
+		}
+		w.expect(ceded > 10, "%d turns were ceded", ceded)
+		noSetback()
+		d.crowd.stopped = true
+	})
+}
+
+func TestADeputyThatStallsBringsTheDrawBack(t *testing.T) {
+	t.Parallel()
+	play(t, 2, withDeputies, func(w *world) {
+		turns, d := w.watchFirstTurns(), w.beginDay(nil)
+		turns.awaitDeputy()
+		w.runFor(w.dice.span(time.Second, 2*time.Second))
+		w.commitBlocks(1)
+		stalled := w.model.head().Height + 2
+		w.drop(func(_, _ *node, m *wire.Message) bool {
+			return m.Proposal != nil && m.Proposal.Header.Height == stalled && m.Proposal.Round == 0
+		})
+		w.commitBlocks(3)
+		for range 12 {
+			drawn, proposer := turns.next()
+			w.expect(proposer == drawn, "%s has the turn of %s, at height %d after %d", proposer, drawn, w.model.head().Height, stalled)
+		}
+		turns.awaitDeputy()
+		d.crowd.stopped = true
+	})
+}
+
+func TestTheTurnsAfterAResetAreAllDrawn(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { withDeputies(p); p.epoch = 5 * time.Second }, func(w *world) {
+		turns, d := w.watchFirstTurns(), w.beginDay(nil)
+		turns.awaitDeputy()
+		w.resetNow()
+		w.within(commitLimit, "the fork block commits", func() bool { return w.model.head().Fork == 1 })
+		for range 12 {
+			drawn, proposer := turns.next()
+			w.expect(proposer == drawn, "%s has the turn of %s", proposer, drawn)
+		}
+		d.crowd.stopped = true
+	})
+}
+
+func TestLiarsThatSayTheyAreQuickestLeaveHonestDeputies(t *testing.T) {
+	t.Parallel()
+	play(t, 1, withDeputies, func(w *world) {
+		liars := w.site(3)
+		w.misstate(liars, func(*node) wire.Turns { return wire.Turns{Takes: 1, Serves: always} })
+		d := w.beginDay(nil)
+		w.runFor(3 * time.Second)
+		height := w.model.head().Height
+		ceding := w.nodesWhere(func(n *node) bool {
+			return !slices.Contains(liars, n) && n.process.replica.Height.Ceding.Word(0).Cedes.Has(height)
+		})
+		w.expect(len(ceding) > 0 && len(ceding) <= len(w.nodes)/2, "%v cede", ceding)
+		d.crowd.stopped = true
+	})
+}
+
+func TestALiarThatTellsTwoStoriesSpoilsOnlyTurnsThatItCouldClaim(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	t.Parallel()
+	play(t, 2, withDeputies, func(w *world) {
+		liar, viewer := w.nodes[0], w.nodes[3]
+		w.misstate([]*node{liar}, func(to *node) wire.Turns {
+			return [...]wire.Turns{{Takes: 1, Cedes: always}, {Takes: 1, Serves: always}}[to.index%2]
+		})
+		d, spoiled := w.beginDay(nil), 0
+		for range 80 {
+			w.within(time.Second, "the viewer has the head", func() bool { return statusOf(viewer).HeadHeight == w.model.head().Height })
+			claims, began := w.proposesNext(viewer) == liar, w.now
+			w.commitBlocks(1)
+			if took := w.now.Sub(began); took > time.Second/2 {
+				spoiled++
+				w.expect(claims && took <= 2500*time.Millisecond, "height %d took %s", w.model.head().Height, took)
+			}
+		}
+		w.expect(spoiled > 0, "the lie had no effect")
+		d.crowd.stopped = true
+	})
+}
+
+func TestDeputiesMakeNoFailureCostMore(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	t.Parallel()
+	for name, fail := range map[string]func(w *world, site []*node) (end func()){
+		"their site is cut off": func(w *world, site []*node) func() { return w.cut(site, false, true) },
+		"their site is mute":    func(w *world, site []*node) func() { return w.cut(site, true, false) },
+		"they reboot in turn": func(w *world, site []*node) func() {
+			for _, n := range site {
+				n.kill()
+				w.runFor(w.dice.span(100*time.Millisecond, time.Second))
+				n.start()
+				w.runFor(2 * time.Second)
+			}
+			return func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 2, withDeputies, func(w *world) {
+				turns, d := w.watchFirstTurns(), w.beginDay(w.site(0))
+				turns.awaitDeputy()
+				for w.commitBlocks(1); w.proposesNext(w.site(1)[0]) != w.site(0)[0]; {
+					w.commitBlocks(1)
+				}
+				w.runFor(w.dice.span(0, 200*time.Millisecond))
+				end := fail(w, w.site(0))
+				w.runFor(5 * time.Second)
+				end()
+				w.runFor(6 * time.Second)
+				worst := d.worstWait()
+				t.Logf("the worst wait was %s, with %d failed rounds", worst, d.failedRounds())
+				w.expect(worst <= 1300*time.Millisecond, "the worst wait was %s", worst)
+			})
+		})
+	}
+}
+
+func TestProtocol7HasNoDeputies(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(p *plan) { withDeputies(p); p.protocol = release.Deputies - 1 }, func(w *world) {
+		w.drop(func(_, _ *node, m *wire.Message) bool {
+			w.expect(m.Status == nil || m.Status.Turns == wire.Turns{}, "an old build would not know a word on turns")
+			return false
+		})
+		w.commitBlocks(30)
+	})
+}
