@@ -79,14 +79,14 @@ func TestABatchCrossesToEachSiteOnce(t *testing.T) {
 			*shard.Shard
 			site int
 		}
-		copies, noSetback := map[crossing]int{}, w.expectNoSetback()
+		copies, noSetback, turns := map[crossing]int{}, w.expectNoSetback(), w.watchFirstTurns()
 		w.drop(func(from, to *node, m *wire.Message) bool {
 			w.expect(!m.Relay && m.Batch == nil, "a batch goes another way")
-			if m.Shard != nil && from.id == w.rota(0, m.Proposal.Header.Height)[0] && siteOf(from.index) != siteOf(to.index) {
+			if m.Shard != nil && from == turns.of(m.Proposal) && siteOf(from.index) != siteOf(to.index) {
 				copies[crossing{m.Shard, siteOf(to.index)}]++
 			}
 			// With no detours, a second crossing could bring no shard.
-			return m.Shard != nil && siteOf(from.index) != siteOf(to.index) && from.id != w.rota(0, m.Proposal.Header.Height)[0]
+			return m.Shard != nil && siteOf(from.index) != siteOf(to.index) && from != turns.of(m.Proposal)
 		})
 		w.runFor(time.Second)
 		noSetback()
@@ -98,10 +98,10 @@ func TestCollectorsThatWithholdShardsAreReplaced(t *testing.T) {
 	needsFaultsTag(t)
 	t.Parallel()
 	gathering(t, 40, func(w *world, _ *crowd) {
-		listener := w.nodes[0]
+		listener, turns := w.nodes[0], w.watchFirstTurns()
 		liars := w.collectorsOf(listener)[:2]
 		w.drop(func(from, _ *node, m *wire.Message) bool {
-			return m.Shard != nil && slices.Contains(liars, from) && from.id != w.rota(0, m.Proposal.Header.Height)[0]
+			return m.Shard != nil && slices.Contains(liars, from) && from != turns.of(m.Proposal)
 		})
 		w.runFor(12 * time.Second)
 		left := w.collectorsOf(listener)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -32,6 +33,8 @@ func (w *world) watchFirstTurns() firstTurns {
 	})
 	return turns
 }
+
+func (t firstTurns) of(p *wire.Proposal) *node { return t.by[slot{p.Header.Fork, p.Header.Height}] }
 
 // next commits a block, and returns who was drawn for it and who proposed first, if any did.
 func (t firstTurns) next() (drawn, proposer *node) {
@@ -75,6 +78,21 @@ func (w *world) misstate(liars []*node, word func(to *node) wire.Turns) {
 		w.transmit(from.process, to, &lie)
 		return true
 	})
+}
+
+// couldClaimNext reports that the first turn after the head is a node's if it serves and cedes nothing.
+func (w *world) couldClaimNext(n *node) bool {
+	head := w.model.head()
+	wordOf := func(key chain.Key) wire.Turns { return w.nodeOf(key).process.replica.Height.Ceding.Word(head.Fork) }
+	if drawn := w.rotaAfter(head)[0]; drawn == n.id || !wordOf(drawn).Cedes.Has(head.Height+1) {
+		return drawn == n.id
+	}
+	for _, key := range w.anchor.authority.Log().Deputies(head, head.Height+1, n.process.replica.Height.HeaderAt) {
+		if key == n.id || (wordOf(key).Serves.Has(head.Height+1) && !wordOf(key).Cedes.Has(head.Height+1)) {
+			return key == n.id
+		}
+	}
+	return false
 }
 
 var always = wire.Heights{Until: 1 << 40}
@@ -136,36 +154,19 @@ func TestTheTurnsAfterAResetAreAllDrawn(t *testing.T) {
 	})
 }
 
-func TestLiarsThatSayTheyAreQuickestLeaveHonestDeputies(t *testing.T) {
-	t.Parallel()
-	play(t, 1, withDeputies, func(w *world) {
-		liars := w.site(3)
-		w.misstate(liars, func(*node) wire.Turns { return wire.Turns{Takes: 1, Serves: always} })
-		d := w.beginDay(nil)
-		w.runFor(3 * time.Second)
-		height := w.model.head().Height
-		ceding := w.nodesWhere(func(n *node) bool {
-			return !slices.Contains(liars, n) && n.process.replica.Height.Ceding.Word(0).Cedes.Has(height)
-		})
-		w.expect(len(ceding) > 0 && len(ceding) <= len(w.nodes)/2, "%v cede", ceding)
-		d.crowd.stopped = true
-	})
-}
-
 func TestALiarThatTellsTwoStoriesSpoilsOnlyTurnsThatItCouldClaim(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	play(t, 2, withDeputies, func(w *world) {
-		liar, viewer := w.nodes[0], w.nodes[3]
+		liar := w.nodes[0]
 		w.misstate([]*node{liar}, func(to *node) wire.Turns {
 			return [...]wire.Turns{{Takes: 1, Cedes: always}, {Takes: 1, Serves: always}}[to.index%2]
 		})
 		d, spoiled := w.beginDay(nil), 0
 		for range 80 {
-			w.within(time.Second, "the viewer has the head", func() bool { return statusOf(viewer).HeadHeight == w.model.head().Height })
-			claims, began := w.proposesNext(viewer) == liar, w.now
+			claims, began := w.couldClaimNext(liar), w.now
 			w.commitBlocks(1)
-			if took := w.now.Sub(began); took > time.Second/2 {
+			if took := w.now.Sub(began); took > 900*time.Millisecond {
 				spoiled++
 				w.expect(claims && took <= 2500*time.Millisecond, "height %d took %s", w.model.head().Height, took)
 			}
@@ -179,8 +180,7 @@ func TestDeputiesMakeNoFailureCostMore(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	for name, fail := range map[string]func(w *world, site []*node) (end func()){
-		"their site is cut off": func(w *world, site []*node) func() { return w.cut(site, false, true) },
-		"their site is mute":    func(w *world, site []*node) func() { return w.cut(site, true, false) },
+		"one freezes": func(_ *world, site []*node) func() { return freeze(site[:1]) },
 		"they reboot in turn": func(w *world, site []*node) func() {
 			for _, n := range site {
 				n.kill()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -101,6 +102,10 @@ func (f forger) overstate(m *wire.Message) bool {
 		}
 	}
 	s.Oldest, s.Snapshots = 0, []chain.Height{f.w.model.checkpoint().Height, s.Height}
+	if s.Turns.Takes != 0 {
+		always := wire.Heights{Until: math.MaxUint64}
+		s.Turns = pick(f.w.dice, wire.Turns{Takes: 1, Serves: always}, wire.Turns{Takes: 1, Cedes: always})
+	}
 	return true
 }
 
