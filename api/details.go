@@ -20,6 +20,7 @@ type Timing struct {
 	Committed chain.Time `json:"committed"`
 	Final     chain.Time `json:"final,omitzero"`
 	// Round is the one that committed its block, counted from 0. It and its Proposer are missing if the node fetched that block later.
+	// In a large set, the Proposer may also be missing if the node did not see the proposal.
 	Round    *chain.Round `json:"round,omitempty"`
 	Proposer chain.Key    `json:"proposer,omitzero"`
 }

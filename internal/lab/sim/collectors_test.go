@@ -132,9 +132,14 @@ func TestSmallRunsShareBundlesAndNeedNoOneCollector(t *testing.T) {
 func TestCollectorsCostNoProposerItsTurn(t *testing.T) {
 	t.Parallel()
 	gathering(t, 40, func(w *world, _ *crowd) {
-		victim, noSetback := w.nodeOf(w.rota(0, w.model.head().Height+10)[0]), w.expectNoSetback()
+		ahead := 10
+		drawn := func() *node { return w.nodeOf(w.rota(0, w.model.head().Height+chain.Height(ahead))[0]) }
+		for siteOf(drawn().index) != 0 { // the others may cede their turns
+			ahead++
+		}
+		victim, noSetback := drawn(), w.expectNoSetback()
 		w.drop(func(from, _ *node, m *wire.Message) bool { return from == victim && m.Post != nil })
-		w.commitBlocks(12)
+		w.commitBlocks(ahead + 2)
 		noSetback()
 	})
 }

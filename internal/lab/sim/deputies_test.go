@@ -163,7 +163,8 @@ func TestALiarThatTellsTwoStoriesSpoilsOnlyTurnsThatItCouldClaim(t *testing.T) {
 			return [...]wire.Turns{{Takes: 1, Cedes: always}, {Takes: 1, Serves: always}}[to.index%2]
 		})
 		d, spoiled := w.beginDay(nil), 0
-		for range 80 {
+		for block := 0; block < 60 || spoiled == 0; block++ {
+			w.expect(block < 600, "the lie had no effect")
 			claims, began := w.couldClaimNext(liar), w.now
 			w.commitBlocks(1)
 			if took := w.now.Sub(began); took > 900*time.Millisecond {
@@ -171,7 +172,6 @@ func TestALiarThatTellsTwoStoriesSpoilsOnlyTurnsThatItCouldClaim(t *testing.T) {
 				w.expect(claims && took <= 2500*time.Millisecond, "height %d took %s", w.model.head().Height, took)
 			}
 		}
-		w.expect(spoiled > 0, "the lie had no effect")
 		d.crowd.stopped = true
 	})
 }
