@@ -63,6 +63,7 @@ var samples = map[string]*Message{
 	"bundleshare":   About(full[*Bundle]().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
 	"news":          withoutTracks(withoutCall(full[News]())).Alone(),
 	"calls":         News{Status: &Status{Calls: true}}.Alone(),
+	"turns":         News{Status: &Status{Turns: full[Turns]()}}.Alone(),
 	"both":          News{Status: &Status{}}.With(&Want{}),
 }
 
@@ -117,7 +118,7 @@ func withoutSavedStart(s *Survey) *Survey {
 }
 
 func withoutTracks(n News) News {
-	n.Status.Spared, n.Status.Stamp = 0, 0
+	n.Status.Spared, n.Status.Stamp, n.Status.Turns = 0, 0, Turns{}
 	return n
 }
 
