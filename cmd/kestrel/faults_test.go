@@ -45,8 +45,8 @@ var slowPaced = []string{"cold-joiners", "crash-mid-rollback", "payout-workers",
 
 var upgradeScenarios = []string{"rolling-upgrade", "upgrade-fallback", "upgrade-late-holders"}
 
-// heavyScenarios load 30,000 payments a second, which leaves no cores to share.
-var heavyScenarios = []string{"fallback", "deep-restart"}
+// heavyScenarios load 30,000 payments a second or more, which leaves no cores to share.
+var heavyScenarios = []string{"fallback", "deep-restart", "burst"}
 
 func TestHeavyScenarios(t *testing.T) {
 	if testing.Short() {
