@@ -32,6 +32,14 @@ The follower held up to 888 newer rivals, which it owed to five former upstreams
 
 A fifth of the seeds force collectors on a small set. Half of their links had been made 16 times as fast, after one seed took 3.16 s against a limit of 3.16 s. That is undone, and nothing then failed. Which later change made the room was not traced. Over 600 such seeds of seven kinds passed. So did 626 with the shape that leaves the least room, which has every validator up to 150 ms from every other and no skew of clocks. Their longest wait was 1.8 s, against a limit of 2.8 s.
 
+## Failures of fresh seeds
+
+Every change redraws the seeds, so a failure that few seeds have will still reach CI. Fresh seeds of every kind were therefore run in CI's proportions.
+
+| Kind | Failure | Cause | Mend |
+|---|---|---|---|
+| `-outages`, 2 of about 90 | A healed quorum made no block for 10 s. | The simulator's. It brought some nodes back and took others away, and within 2 s the anchor suspended those that were back, for their outage. The rest were no quorum of that set, so nothing was promised. | The absent nodes then return, and the clocks start again. `seed-500002-outages.toml` has it. |
+
 ## The test of 1,000 validators no longer ends in time
 
 It took 15 minutes. With collectors it was stopped unfinished after 40. Every pass of a node's loop looks at every peer, and probes of distance are about half of the messages that start one. Among 100, a reset also costs each node about 1,100 messages, most of them posts to collectors.

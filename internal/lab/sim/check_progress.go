@@ -44,6 +44,11 @@ func (w *world) demandProgress(owed demand) {
 	}
 	healed := w.now
 	for resets := 0; !w.demandOfFork(owed, healed); resets++ {
+		if w.healed.undone {
+			if healed = w.now; !w.healAgain() {
+				return
+			}
+		}
 		if resets == mostResets {
 			w.fail(checkAnchoring, "%d resets have each come before the last was anchored\n%s", resets, w.describeNodes())
 		}
@@ -61,14 +66,14 @@ type pace struct {
 	started bool
 }
 
-// demandOfFork reports false if a reset comes before the fork has done all that it owes.
+// demandOfFork reports false if a reset comes, or the healed quorum is undone, before the fork has done all that it owes.
 func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 	m, fork := w.model, w.model.current()
 	began := max(healed, fork.opened)
 	from, fromTip := max(fork.reached, fork.base.Height+1), fork.head.Tip
 	p, anchored := pace{fork: fork, last: from, tip: fromTip, since: began}, false
 	var posted uint64
-	for m.current() == fork {
+	for m.current() == fork && !w.healed.undone {
 		checkpoint, reached, head := m.checkpoint(), fork.reached, fork.head.Height
 		if !anchored && checkpoint.Fork == m.fork() && checkpoint.Height > from {
 			anchored = true
@@ -86,7 +91,7 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 			w.fail(checkAnchoring, "the checkpoint is %s\n%s", describeBlock(checkpoint), w.describeNodes())
 		}
 		w.awaitPace(&p, func() bool {
-			return m.current() != fork || fork.reached != reached || fork.head.Height != head || len(m.anchored) != int(checkpoint.Height)+1
+			return m.current() != fork || w.healed.undone || fork.reached != reached || fork.head.Height != head || len(m.anchored) != int(checkpoint.Height)+1
 		})
 		w.checkLuck()
 		if w.keepsPace(&p, owed) {

@@ -16,15 +16,45 @@ const (
 	payments
 )
 
+// A healedQuorum is the keys that healQuorum has left up.
+type healedQuorum struct {
+	up map[chain.Key]bool
+	at chain.Time
+	// undone says that a suspension has left them no quorum.
+	undone bool
+}
+
+// noteSet allows for a suspension that the faults had earned. The anchor can't know at once who has just come back, and who has just gone.
+func (h *healedQuorum) noteSet(now chain.Time, set *chain.Set) {
+	isUp := func(key chain.Key) bool { return h.up[key] }
+	suspendsOne := slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return isUp(v.Key) && !set.Has(v.Key) })
+	h.undone = h.undone || (suspendsOne && now.Sub(h.at) < commitLimit && !set.IsQuorum(set.StakeOf(isUp)))
+}
+
+// healAgain brings the absent back, and reports whether there is a quorum then.
+func (w *world) healAgain() bool {
+	w.endFaults()
+	w.note("a suspension undid the healed quorum")
+	w.healed = healedQuorum{up: w.soundKeys(), at: w.now}
+	w.connect(func(n *node) bool { return w.healed.up[n.id] })
+	w.healed.noteSet(w.now, w.members.sets[len(w.members.sets)-1])
+	return !w.healed.undone
+}
+
+func (w *world) soundKeys() map[chain.Key]bool {
+	sound := map[chain.Key]bool{}
+	for _, n := range w.nodes {
+		sound[n.id] = !n.faulty() && !n.retired
+	}
+	return sound
+}
+
 // healQuorum ends every fault, and then takes away as many honest nodes as the
 // sets can spare. Byzantine validators carry on. It returns what can now be demanded.
 func (w *world) healQuorum() demand {
 	w.endFaults()
 	w.demandRecovery()
-	c, up := w.scheduler.heal, map[chain.Key]bool{}
-	for _, n := range w.nodes {
-		up[n.id] = !n.faulty() && !n.retired
-	}
+	c, up := w.scheduler.heal, w.soundKeys()
 	quorumOfAll := func(sets []*chain.Set) bool {
 		return !slices.ContainsFunc(slices.Concat(sets, []*chain.Set{w.members.latest()}, w.members.resized(w.members.stakes)), func(set *chain.Set) bool {
 			return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return up[key] }))
@@ -60,6 +90,7 @@ func (w *world) healQuorum() demand {
 	}
 	w.connect(func(n *node) bool { return up[n.id] })
 	w.note("quorum healed", "without", absent)
+	w.healed = healedQuorum{up: up, at: w.now}
 	for _, n := range absent {
 		if c.includes("crashed", n, w.dice.chance(0.5)) {
 			w.untilHealed(crash(n))

@@ -45,6 +45,7 @@ type world struct {
 	undos []func()
 	// outageEnds is when another long outage may begin.
 	outageEnds chain.Time
+	healed     healedQuorum
 }
 
 func (w *world) populate() {
