@@ -102,6 +102,14 @@ func (s *Set) StakeOf(match func(Key) bool) Stake {
 	return sum
 }
 
+// StakeOfKey returns 0 for a key that is not in the set.
+func (s *Set) StakeOfKey(key Key) Stake {
+	if i, ok := s.index[key]; ok {
+		return s.members[i].Stake
+	}
+	return 0
+}
+
 // Reached returns the highest value that enough stake has reached or passed,
 // given each validator's value by index.
 func (s *Set) Reached(enough func(Stake) bool, value func(i int) uint64) uint64 {
@@ -113,11 +121,24 @@ func (s *Set) Reached(enough func(Stake) bool, value func(i int) uint64) uint64 
 	for i, v := range s.members {
 		values[i] = weighted{value(i), v.Stake}
 	}
-	slices.SortFunc(values, func(a, b weighted) int { return cmp.Compare(b.value, a.value) })
-	var sum Stake
-	for _, w := range values {
-		if sum += w.stake; enough(sum) {
-			return w.value
+	// Each pass keeps the side of one value that has the answer, which costs less than a sort.
+	var passed Stake
+	for len(values) > 0 {
+		pivot, above, at := values[len(values)/2].value, passed, Stake(0)
+		for _, w := range values {
+			if w.value > pivot {
+				above += w.stake
+			} else if w.value == pivot {
+				at += w.stake
+			}
+		}
+		switch {
+		case above > passed && enough(above):
+			values = slices.DeleteFunc(values, func(w weighted) bool { return w.value <= pivot })
+		case enough(above + at):
+			return pivot
+		default:
+			passed, values = above+at, slices.DeleteFunc(values, func(w weighted) bool { return w.value >= pivot })
 		}
 	}
 	return 0

@@ -63,7 +63,7 @@ func (r *Replica) joinDuties() {
 		HasDeputies: func() bool { return r.basis.Anchor.Allows(release.Deputies) && r.net.Gatherer.Large() },
 	}
 	r.Permit.Config = permit.Config{
-		Basis: r.basis, Copy: r.anchorLog, Signing: r.signing, Start: r.start, Freshness: r.freshness, Net: r.net, Height: &r.Height,
+		Basis: r.basis, Copy: r.anchorLog, Signing: r.signing, Start: r.start, Freshness: r.freshness, Peers: r.Peers, Height: &r.Height,
 	}
 	r.Permit.Best = map[chain.Fork]chain.Position{}
 	r.Checks.Config = verify.Config{Basis: r.basis, Store: cfg.Store, Net: r.net, Tree: r.Tree, Checker: r.checker}

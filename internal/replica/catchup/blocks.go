@@ -12,6 +12,8 @@ const pushesKept = 8
 // blockFetch pulls the parts of the block chain and the anchor's log that peers have.
 type blockFetch struct {
 	entries, commits, headers peers.Request
+	haveEntries               peers.Census[uint64]
+	haveCommits               peers.Census[chain.Position]
 	// answers are verified one at a time, so that what many peers send is verified once.
 	answers   []Commits
 	verifying bool
@@ -27,8 +29,9 @@ type Commits struct {
 
 func (m *Machine) pullLog() {
 	if known := m.Anchor.Len(); m.Relay {
-		m.Peers.Pull(&m.blocks.entries, wire.Want{Kind: wire.WantEntries, From: known},
-			peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Entries > known }})
+		longer := peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Entries > known }}
+		longer.Unclaimed = !m.blocks.haveEntries.Any(m.Peers, known, longer.Claims)
+		m.Peers.Pull(&m.blocks.entries, wire.Want{Kind: wire.WantEntries, From: known}, longer)
 	}
 }
 
@@ -49,6 +52,7 @@ func (m *Machine) pullCommits(goal Goal) *Commits {
 		}
 	}
 	ahead := peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Fork == goal.Fork && p.Status.Height > head }}
+	ahead.Unclaimed = !f.haveCommits.Any(m.Peers, chain.Position{Fork: goal.Fork, Height: head}, ahead.Claims)
 	// Far behind, or just after a start, there is no point in waiting for votes that are on their way.
 	if f.commits.Tries() == 0 && !goal.Starting {
 		ahead.Patience = peers.InFlight

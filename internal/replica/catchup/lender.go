@@ -21,6 +21,7 @@ const (
 type Lender struct {
 	clock *alarm.Alarm
 	views []lentView
+	warm  peers.Census[uint64]
 	// waiting are the requests for the state that is being frozen.
 	freezing chain.BatchRef
 	waiting  []lendRequest
@@ -59,10 +60,8 @@ func (l *Lender) Expects(held chain.BatchRef, set *chain.Set, table *peers.Table
 	if held.ID.IsZero() || !l.freezing.ID.IsZero() || slices.ContainsFunc(l.views, func(v lentView) bool { return v.tip == held }) {
 		return false
 	}
-	warm := set.StakeOf(func(key chain.Key) bool {
-		p := table.Get(key)
-		return key == self || (p != nil && p.Status.Held+table.Slack() >= held.Seq)
-	})
+	least := held.Seq - min(held.Seq, table.Slack())
+	warm := set.StakeOfKey(self) + l.warm.Stake(table, set, least, func(p *peers.Peer) bool { return p.Status.Held >= least })
 	if set.IsQuorum(warm) || !set.MeetsEveryQuorum(warm) {
 		return false
 	}

@@ -16,6 +16,13 @@ type Tally struct {
 	voters  []voter
 	stake   map[chain.Ballot]chain.Stake
 	quorums []chain.Ballot
+	// crowds has the stake at each stage that some validator is at, so that a step need not look at them all.
+	crowds []crowd
+}
+
+type crowd struct {
+	stage stage
+	stake chain.Stake
 }
 
 // A voter is what one validator has said at this height.
@@ -57,7 +64,7 @@ func stageOf(b chain.Ballot) stage {
 
 // NewTally starts an empty count.
 func NewTally(set *chain.Set) *Tally {
-	return &Tally{set: set, voters: make([]voter, set.Len()), stake: map[chain.Ballot]chain.Stake{}}
+	return &Tally{set: set, voters: make([]voter, set.Len()), stake: map[chain.Ballot]chain.Stake{}, crowds: []crowd{{stake: set.Total()}}}
 }
 
 // Add counts a prevote or precommit. If the validator has voted otherwise at
@@ -84,14 +91,36 @@ func (t *Tally) Add(validator int, vote chain.Vote) (conflict *chain.Vote) {
 		t.uncount(validator, v.votes[0].Ballot)
 		v.votes = slices.Delete(v.votes, 0, 1)
 	}
-	v.stage = max(v.stage, stageOf(vote.Ballot))
+	t.advance(validator, stageOf(vote.Ballot))
 	return nil
+}
+
+// advance moves a validator to a stage, unless it has been there.
+func (t *Tally) advance(validator int, to stage) {
+	from := t.voters[validator].stage
+	if to <= from {
+		return
+	}
+	t.voters[validator].stage = to
+	stake := t.set.At(validator).Stake
+	t.crowdAt(to).stake += stake
+	t.crowdAt(from).stake -= stake
+	t.crowds = slices.DeleteFunc(t.crowds, func(c crowd) bool { return c.stake == 0 })
+}
+
+func (t *Tally) crowdAt(at stage) *crowd {
+	i := slices.IndexFunc(t.crowds, func(c crowd) bool { return c.stage == at })
+	if i < 0 {
+		i, t.crowds = len(t.crowds), append(t.crowds, crowd{stage: at})
+	}
+	return &t.crowds[i]
 }
 
 // Hear takes a validator's status at this height: the round that it wishes for, and the rank of its best prevote quorum.
 func (t *Tally) Hear(validator int, wish chain.Round, valid uint64) {
 	v := &t.voters[validator]
-	v.stage, v.valid = max(v.stage, stageAt(wish, wished)), max(v.valid, valid)
+	v.valid = max(v.valid, valid)
+	t.advance(validator, stageAt(wish, wished))
 }
 
 // Said returns the round that a validator has wished for, and the rank of the best prevote quorum that it has claimed.
@@ -162,10 +191,9 @@ func (t *Tally) Certificate(b chain.Ballot, block chain.Header) *chain.Certifica
 // reached sums the stake that is at a stage or past it.
 func (t *Tally) reached(wanted stage) chain.Stake {
 	var sum chain.Stake
-	members := t.set.Members()
-	for i := range t.voters {
-		if t.voters[i].stage >= wanted {
-			sum += members[i].Stake
+	for _, c := range t.crowds {
+		if c.stage >= wanted {
+			sum += c.stake
 		}
 	}
 	return sum
@@ -174,10 +202,9 @@ func (t *Tally) reached(wanted stage) chain.Stake {
 // against sums the stake that has prevoted nil in a round, or has given the round up.
 func (t *Tally) against(round chain.Round) chain.Stake {
 	var sum chain.Stake
-	members := t.set.Members()
-	for i := range t.voters {
-		if at := t.voters[i].stage; at == stageAt(round, prevotedNil) || at >= stageAt(round+1, wished) {
-			sum += members[i].Stake
+	for _, c := range t.crowds {
+		if c.stage == stageAt(round, prevotedNil) || c.stage >= stageAt(round+1, wished) {
+			sum += c.stake
 		}
 	}
 	return sum

@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -11,12 +10,6 @@ import (
 )
 
 const (
-	// leastRadius is a round trip that any one site is within.
-	leastRadius = 5 * time.Millisecond
-	// mostSites bounds the collectors that a sender has for one track, however scattered the validators are.
-	mostSites = 16
-	// mostAudience is as many as one collector should have to send to.
-	mostAudience = 64
 	// mostPassedOver is how many failed collectors a node looks past. Liars can make honest ones fail, and would be all that is left.
 	mostPassedOver = 2
 	// servesOn lets an audience hear that its collector has been spared the track, and find another.
@@ -45,9 +38,10 @@ func (g *Gatherer) Spared() (spared wire.Tracks) {
 // choose finds the collector for each track. The last stays until the next has confirmed, if it still can.
 func (g *Gatherer) choose() {
 	near, far := g.survey()
-	for _, v := range g.others {
+	for _, v := range g.needs {
 		v.needed = 0
 	}
+	g.needs = g.needs[:0]
 	var twin *validator
 	for t := range g.tracks {
 		own, bit := &g.tracks[t], wire.Track(t)
@@ -65,7 +59,7 @@ func (g *Gatherer) choose() {
 		}
 		for _, v := range []*validator{best, own.collector, g.detour(far, t)} {
 			if v != nil {
-				v.needed |= bit
+				v.needed, g.needs = v.needed|bit, append(g.needs, v)
 			}
 		}
 		twin = best
@@ -74,60 +68,15 @@ func (g *Gatherer) choose() {
 		}
 	}
 	g.inUse = g.on && (g.Spared() != 0 || slices.ContainsFunc(g.others, func(v *validator) bool {
-		p := g.cfg.Table.Get(v.key)
+		p := g.peerOf(v)
 		return p != nil && p.Status.Spared != 0
 	}))
-}
-
-// survey returns the validators that could collect for this node, and those of other sites, the nearest first.
-func (g *Gatherer) survey() (near, far []*validator) {
-	measured := slices.DeleteFunc(slices.Clone(g.others), func(v *validator) bool { return !v.measured() })
-	slices.SortStableFunc(measured, func(a, b *validator) int { return cmp.Compare(a.trip(), b.trip()) })
-	median, known := g.medianTrip(measured)
-	if !g.on || !known {
-		return nil, nil
-	}
-	nearest := measured[len(measured)/mostSites].trip()
-	radius := max(leastRadius, median/4, nearest*5/4)
-	if measured[len(measured)*9/10].trip() <= 2*nearest {
-		radius = max(radius, 2*nearest) // most are about equally far, and noise would decide
-	}
-	for _, v := range measured {
-		// One on the edge must not come and go with each measurement.
-		v.near = v.trip() <= radius || (v.near && v.trip() <= radius*5/4)
-		if v.near {
-			near = append(near, v)
-		} else {
-			far = append(far, v)
-		}
-	}
-	groups := uint64(1) << bits.Len(uint(len(near)/mostAudience))
-	return slices.DeleteFunc(near, func(v *validator) bool { return v.group%groups != g.self.group%groups }), far
-}
-
-// medianTrip goes by stake, so that it lies between two honest validators' trips.
-func (g *Gatherer) medianTrip(nearestFirst []*validator) (trip time.Duration, known bool) {
-	sum := g.stakeOf(g.self)
-	for _, v := range nearestFirst {
-		if sum += g.stakeOf(v); 2*sum > g.cfg.Set().Total() {
-			return v.trip(), true
-		}
-	}
-	return 0, false
-}
-
-func (g *Gatherer) stakeOf(v *validator) chain.Stake {
-	set := g.cfg.Set()
-	if seat, member := set.Index(v.key); member {
-		return set.At(seat).Stake
-	}
-	return 0
 }
 
 // rank puts tiny seats last, since anyone can have many and can choose their keys.
 // The rest are drawn evenly, since a large validator has no wider a link than others.
 func (g *Gatherer) rank(v *validator, track int) uint64 {
-	if set := g.cfg.Set(); g.stakeOf(v) < set.Total()/chain.Stake(4*set.Len()) {
+	if v.stake < g.leastStake {
 		return v.ranks[track] >> 1
 	}
 	return v.ranks[track] | 1<<63
@@ -157,7 +106,7 @@ func (g *Gatherer) offers(v *validator, track int) bool {
 	if g.find(v.key) != v || !g.answers(v) || g.failed.Has(g.now(), v.key) || g.forgers.Has(g.now(), v.key) {
 		return false
 	}
-	s := &g.cfg.Table.Get(v.key).Status
+	s := &g.peerOf(v).Status
 	return s.Stamp != 0 && s.Spared&wire.Track(track) == 0 && !s.Slow
 }
 
@@ -165,11 +114,11 @@ func (g *Gatherer) offers(v *validator, track int) bool {
 // have theirs in different sites, so two sites that lose only each other are heard through a third at once.
 func (g *Gatherer) detour(far []*validator, track int) (chosen *validator) {
 	listens := func(v *validator) bool { return v.near && v.takes&wire.Track(track) != 0 }
-	if g.tracks[track].collector != nil || (g.Spared() == 0 && !slices.ContainsFunc(g.others, listens)) {
+	if g.tracks[track].collector != nil || (g.Spared() == 0 && !slices.ContainsFunc(g.listeners, listens)) {
 		return nil
 	}
 	for _, v := range far {
-		if !g.offers(v, track) || (chosen != nil && v.trip() < chosen.trip()+leastRadius) {
+		if (chosen != nil && v.trip < chosen.trip+leastRadius) || !g.offers(v, track) {
 			continue
 		}
 		if chosen != nil || track%2 == 0 {
@@ -184,7 +133,7 @@ func (g *Gatherer) detour(far []*validator, track int) (chosen *validator) {
 func (g *Gatherer) audience(tracks wire.Tracks) (keys []chain.Key) {
 	served := g.served(tracks)
 	var far []chain.Key
-	for _, v := range g.others {
+	for _, v := range g.listeners {
 		switch {
 		case v.takes&served == 0:
 		case v.near:
@@ -199,10 +148,20 @@ func (g *Gatherer) audience(tracks wire.Tracks) (keys []chain.Key) {
 	return append(keys, far...)
 }
 
+func (g *Gatherer) setTakes(v *validator, tracks wire.Tracks) {
+	v.takes = tracks
+	switch at, listed := slices.BinarySearchFunc(g.listeners, v.place, func(l *validator, place int) int { return l.place - place }); {
+	case tracks != 0 && !listed:
+		g.listeners = slices.Insert(g.listeners, at, v)
+	case tracks == 0 && listed:
+		g.listeners = slices.Delete(g.listeners, at, at+1)
+	}
+}
+
 // collects reports that some tracks have an audience here.
 func (g *Gatherer) collects(tracks wire.Tracks) bool {
 	served := g.served(tracks)
-	return served != 0 && slices.ContainsFunc(g.others, func(v *validator) bool { return v.takes&served != 0 })
+	return served != 0 && slices.ContainsFunc(g.listeners, func(v *validator) bool { return v.takes&served != 0 })
 }
 
 // served leaves out the tracks that this node is spared, or liars could make everyone a collector.

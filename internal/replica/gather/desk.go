@@ -84,7 +84,7 @@ func (g *Gatherer) pileUp(d *desk, from *validator, vote chain.Vote) {
 	}
 	set, before := g.cfg.Set(), p.stake
 	p.sheet.Add(wire.TagOf(from.key), vote.Signature)
-	p.voters[from], p.stake = true, p.stake+g.stakeOf(from)
+	p.voters[from], p.stake = true, p.stake+set.StakeOfKey(from.key)
 	if set.IsQuorum(p.stake) && !set.IsQuorum(before) {
 		d.quorums = append(d.quorums, p)
 	}

@@ -66,6 +66,12 @@ type Gatherer struct {
 	inUse    bool
 	reviewed chain.Time
 	tracks   [wire.TrackCount]track
+	sites    sites
+	// staked is the set that the validators' stakes are from, and leastStake the least that is not tiny there.
+	staked     *chain.Set
+	leastStake chain.Stake
+	// needs are those that this node needs some track of, and listeners those that take some from it, in the order of others.
+	needs, listeners []*validator
 	// failed are the collectors that did not do their job, and forgers the links that brought a forgery.
 	failed, forgers bars.List
 
@@ -79,10 +85,14 @@ type Gatherer struct {
 // A validator is one that the node keeps a link to, or the node itself.
 type validator struct {
 	key chain.Key
+	// place is its index in others.
+	place int
+	stake chain.Stake
+	peer  *peers.Peer
+	contact
 	// ranks order the collectors of each track, and group parts a site that is too large for one.
 	ranks [wire.TrackCount]uint64
 	group uint64
-	contact
 	said
 	// These count what it has failed to bring this node, in a row.
 	quorumsMissed, shardsMissed int
@@ -113,18 +123,41 @@ func (g *Gatherer) find(key chain.Key) *validator {
 	return nil
 }
 
+// peerOf is the table's Get, which would cost a review more than all else.
+func (g *Gatherer) peerOf(v *validator) *peers.Peer {
+	if v.peer == nil || !v.peer.Up {
+		v.peer = g.cfg.Table.Get(v.key)
+	}
+	return v.peer
+}
+
+// followStakes follows a change of the set.
+func (g *Gatherer) followStakes() {
+	set := g.cfg.Set()
+	if set == g.staked {
+		return
+	}
+	g.staked, g.sites.surveyedAt, g.self.stake = set, 0, set.StakeOfKey(g.self.key)
+	g.leastStake = set.Total() / chain.Stake(4*max(set.Len(), 1))
+	for _, v := range g.others {
+		v.stake = set.StakeOfKey(v.key)
+	}
+}
+
 // Want names the other validators, in place of the last list.
 func (g *Gatherer) Want(others []chain.Validator) {
 	byTag := make(map[wire.Tag]*validator, len(others))
-	g.others = nil
+	g.others, g.listeners, g.staked = nil, nil, nil
 	for _, other := range others {
 		v := g.find(other.Key)
 		if v == nil {
 			v = g.newValidator(other.Key)
 		}
+		v.place = len(g.others)
 		g.others, byTag[wire.TagOf(v.key)] = append(g.others, v), v
+		g.setTakes(v, v.takes)
 	}
-	g.byTag, g.reviewed = byTag, 0
+	g.byTag, g.reviewed, g.sites.surveyedAt = byTag, 0, 0
 }
 
 // LinkUp forgets a validator's clock. It may have restarted with another, and would go unheard until that caught up.
@@ -138,6 +171,10 @@ func (g *Gatherer) LinkUp(key chain.Key) {
 // LinkDown forgets what a validator was told, and how far it was. Links come and go in crowds, so the review follows a moment later.
 func (g *Gatherer) LinkDown(key chain.Key) {
 	if v := g.find(key); v != nil {
+		g.setTakes(v, 0)
+		if v.measured() {
+			g.sites.surveyedAt = 0
+		}
 		v.contact, g.reviewed = contact{}, min(g.reviewed, g.now().Add(reviewEvery/10-reviewEvery))
 	}
 }

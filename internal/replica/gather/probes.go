@@ -22,8 +22,9 @@ const (
 
 // A contact is what two validators have told each other over their present link.
 type contact struct {
-	// trips are the last round trips, and near says that the least is short.
+	// trips are the last round trips, trip is the least of them, and near says that it is short.
 	trips []time.Duration
+	trip  time.Duration
 	near  bool
 
 	// probe was first sent at askedAt, and last at sentAt. open says that it has had no answer.
@@ -39,19 +40,17 @@ type contact struct {
 
 func (c *contact) measured() bool { return len(c.trips) > 0 }
 
-func (c *contact) trip() time.Duration { return slices.Min(c.trips) }
-
 // RoundTrip returns the least of the last few to a validator, if any has been measured.
 func (g *Gatherer) RoundTrip(key chain.Key) (time.Duration, bool) {
 	if v := g.find(key); v != nil && v.measured() {
-		return v.trip(), true
+		return v.trip, true
 	}
 	return 0, false
 }
 
 // answers reports that a validator has a link, and has not left a probe unanswered.
 func (g *Gatherer) answers(v *validator) bool {
-	return g.cfg.Table.Serves(g.cfg.Table.Get(v.key)) && v.measured() && (!v.open || g.now().Sub(v.askedAt) < probePatience+v.trip())
+	return g.cfg.Table.Serves(g.peerOf(v)) && v.measured() && (!v.open || g.now().Sub(v.askedAt) < probePatience+v.trip)
 }
 
 // sendProbes tells collectors what is needed of them, and measures distance. It also
@@ -61,7 +60,7 @@ func (g *Gatherer) sendProbes() {
 	room, routine, first := probesAtOnce+len(g.others)/8, 2, g.cfg.Dice.IntN(len(g.others)+1)
 	for i := range g.others {
 		v := g.others[(first+i)%len(g.others)]
-		p := g.cfg.Table.Get(v.key)
+		p := g.peerOf(v)
 		switch age := now.Sub(v.sentAt); {
 		case p == nil || !p.Up || p.Indirect:
 		case v.needed != v.probe.Tracks:
@@ -103,7 +102,8 @@ func (g *Gatherer) OnProbe(link chain.Key, m *wire.Probe) {
 	case v == nil:
 	case !m.Answers:
 		if m.Stamp > v.takesAt {
-			v.takes, v.takesAt = m.Tracks, m.Stamp
+			g.setTakes(v, m.Tracks)
+			v.takesAt = m.Stamp
 		}
 		answer := &wire.Probe{Stamp: g.nextStamp(), Nonce: m.Nonce, Answers: true}
 		g.cfg.SendAll([]chain.Key{link}, wire.News{Status: g.cfg.Status()}.With(answer))
@@ -111,7 +111,11 @@ func (g *Gatherer) OnProbe(link chain.Key, m *wire.Probe) {
 		if v.gives != v.probe.Tracks {
 			g.reviewed = 0
 		}
+		if !v.measured() {
+			g.sites.surveyedAt = 0
+		}
 		v.trips = append(v.trips[max(len(v.trips)+1-tripsKept, 0):], v.probe.Stamp.Age(g.now()))
+		v.trip = slices.Min(v.trips)
 		v.open, v.gives, v.lag, v.stamp = false, v.probe.Tracks, m.Stamp.Age(g.now()), min(v.stamp, m.Stamp)
 	}
 }

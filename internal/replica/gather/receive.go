@@ -197,7 +197,7 @@ func (g *Gatherer) open(lot []item, forged []bool) {
 		case it.status != nil:
 			it.from.stamp = it.bulletin.Stamp
 			// A newer one may have come straight.
-			p := g.cfg.Table.Get(it.from.key)
+			p := g.peerOf(it.from)
 			it.straight = it.straight || (p != nil && p.Status.Stamp >= it.status.Stamp)
 			g.pass(it, wire.News{Status: it.status})
 		default:

@@ -57,12 +57,8 @@ func (t *Table) Presence(key chain.Key, own Progress) Presence {
 
 // Reached returns the highest value that enough of a set's stake has reported on a fork. own is this node's.
 func (t *Table) Reached(set *chain.Set, fork chain.Fork, enough func(chain.Stake) bool, own uint64, value func(*wire.Status) uint64) uint64 {
-	return set.Reached(enough, func(i int) uint64 {
-		key := set.At(i).Key
-		if key == t.self {
-			return own
-		}
-		if p := t.byKey[key]; p != nil && p.Status.Fork == fork {
+	return t.reached(set, enough, own, func(p *Peer) uint64 {
+		if p.Status.Fork == fork {
 			return value(&p.Status)
 		}
 		return 0

@@ -84,6 +84,8 @@ func (q *Request) Spoiled(now chain.Time) {
 type Sources struct {
 	// Claims matches the peers whose status says that they have the thing.
 	Claims func(*Peer) bool
+	// Unclaimed may say that none does, as a Census has found. It saves a look at them all.
+	Unclaimed bool
 	// Might, if set, matches those to try when only failed peers claim it, and on every third try. Statuses can understate.
 	Might func(*Peer) bool
 	// Draw, if set, takes the place of the table's own draws, for a caller that weighs other stake. It returns
@@ -162,6 +164,7 @@ func (t *Table) try(q *Request, from Sources) bool {
 	switch {
 	case hurry:
 		p, q.hurried = t.Pick(newClaim), true
+	case from.Unclaimed:
 	case from.Draw == nil:
 		p = t.choose(q, from)
 	default:
@@ -171,8 +174,11 @@ func (t *Table) try(q *Request, from Sources) bool {
 	}
 	q.last, q.guessed, q.sources = nil, false, nil
 	switch {
+	case from.Unclaimed:
+		q.armed = false
+		return false
 	case p == nil:
-		q.armed, q.lookAgain = false, now.Add(time.Duration(len(t.connected))*lookPerPeer)
+		q.armed, q.lookAgain = false, t.nextLook()
 		return false
 	case !q.armed && from.Patience > 0:
 		q.armed, q.next = true, now.Add(from.Patience)
@@ -190,6 +196,15 @@ func (t *Table) try(q *Request, from Sources) bool {
 	}
 	t.clock.Reached(q.next)
 	return q.last != nil
+}
+
+// nextLook is the same for all requests, or two that find no source would wake each other for ever.
+func (t *Table) nextLook() chain.Time {
+	now, gap := t.clock.Now(), chain.Time(0).Add(time.Duration(len(t.connected))*lookPerPeer)
+	if gap == 0 {
+		return now
+	}
+	return now - now%gap + gap
 }
 
 // willing leaves out the peers that have refused a request within one timeout.

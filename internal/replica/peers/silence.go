@@ -59,13 +59,12 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 	age := func(heard chain.Time) time.Duration { return now.Sub(max(heard, l.since)) }
 	usual, pulse := age(t.heardSince(set, isMostOf(set))), t.Pulse(set)
 	l.alone = age(t.heardSince(set, func(heard chain.Stake) bool { return !set.IsQuorum(set.Total() - heard) })) >= pulse+stallMargin
-	for _, v := range set.Members() {
-		p := t.byKey[v.Key]
+	for _, p := range t.Seats(set) {
 		if p == nil || !p.Up || p.Indirect {
 			continue
 		}
 		s := &p.silence
-		if p.Status.Slow && s.wait.Limit() > pulse+stallMargin && t.Excused(set, v.Key) {
+		if p.Status.Slow && s.wait.Limit() > pulse+stallMargin && t.Excused(set, p.Key) {
 			s.wait.ForgetAlarms() // they were not false, since the others missed it too
 		}
 		s.wait.Least = pulse
@@ -78,16 +77,7 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 
 // heardSince returns the latest time since which enough stake has been heard.
 func (t *Table) heardSince(set *chain.Set, enough func(chain.Stake) bool) chain.Time {
-	return chain.Time(set.Reached(enough, func(i int) uint64 {
-		key := set.At(i).Key
-		if key == t.self {
-			return uint64(t.clock.Now())
-		}
-		if p := t.byKey[key]; p != nil {
-			return uint64(p.Heard)
-		}
-		return 0
-	}))
+	return chain.Time(t.reached(set, enough, uint64(t.clock.Now()), func(p *Peer) uint64 { return uint64(p.Heard) }))
 }
 
 func isMostOf(set *chain.Set) func(chain.Stake) bool {

@@ -33,6 +33,58 @@ func portion(whole, part, of uint64) uint64 {
 	return quotient
 }
 
+// seatsKept is more sets than a node goes by at once.
+const seatsKept = 8
+
+// Seats returns the peer in each of a set's seats, or nil as Get does. The caller must not keep or change the slice.
+func (t *Table) Seats(set *chain.Set) []*Peer {
+	seats, known := t.seats[set]
+	if !known {
+		if len(t.seats)%seatsKept == 0 {
+			t.seats = map[*chain.Set][]*Peer{}
+		}
+		seats = make([]*Peer, set.Len())
+		for i := range seats {
+			seats[i] = t.byKey[set.At(i).Key]
+		}
+		t.seats[set] = seats
+	}
+	return seats
+}
+
+func (t *Table) seat(key chain.Key, p *Peer) {
+	for set, seats := range t.seats {
+		if i, member := set.Index(key); member {
+			seats[i] = p
+		}
+	}
+}
+
+// StakeOf sums the stake of a set's peers that match. Those that have never had a link don't, and nor does this node.
+func (t *Table) StakeOf(set *chain.Set, match func(*Peer) bool) (sum chain.Stake) {
+	for i, p := range t.Seats(set) {
+		if p != nil && p.Key != t.self && match(p) {
+			sum += set.At(i).Stake
+		}
+	}
+	return sum
+}
+
+// reached is chain.Set.Reached for a value of each peer's, and this node's own.
+func (t *Table) reached(set *chain.Set, enough func(chain.Stake) bool, own uint64, value func(*Peer) uint64) uint64 {
+	seats := t.Seats(set)
+	ownSeat, member := set.Index(t.self)
+	return set.Reached(enough, func(i int) uint64 {
+		switch {
+		case member && i == ownSeat:
+			return own
+		case seats[i] == nil:
+			return 0
+		}
+		return value(seats[i])
+	})
+}
+
 // IncludeHonest reports that the serving peers which match hold over a third of a followed set's stake.
 func (t *Table) IncludeHonest(match func(*Peer) bool) bool {
 	return t.held((*chain.Set).MeetsEveryQuorum, match)
@@ -46,19 +98,15 @@ func (t *Table) IncludeQuorum(match func(*Peer) bool) bool {
 // held reports that the serving peers which match hold enough of a followed set's stake.
 func (t *Table) held(enough func(*chain.Set, chain.Stake) bool, match func(*Peer) bool) bool {
 	return slices.ContainsFunc(t.sets, func(set *chain.Set) bool {
-		return enough(set, set.StakeOf(func(key chain.Key) bool {
-			p := t.byKey[key]
-			return t.Serves(p) && match(p)
-		}))
+		return enough(set, t.StakeOf(set, func(p *Peer) bool { return t.Serves(p) && match(p) }))
 	})
 }
 
 // Remote reports that over a third of a set's stake is reached only through others, so that its shards never come.
 func (t *Table) Remote(set *chain.Set) bool {
-	return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool {
-		p := t.byKey[key]
-		return t.Live(p) && p.Indirect
-	}))
+	isIndirect := func(p *Peer) bool { return p.Indirect }
+	return set.MeetsEveryQuorum(t.indirect.Stake(t, set, struct{}{}, isIndirect)) &&
+		set.MeetsEveryQuorum(t.StakeOf(set, func(p *Peer) bool { return t.Live(p) && p.Indirect }))
 }
 
 type breadth struct {

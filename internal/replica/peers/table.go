@@ -61,7 +61,10 @@ type Table struct {
 	dice      *rand.Rand
 	byKey     map[chain.Key]*Peer
 	connected []*Peer
+	changes   changes
+	indirect  Census[struct{}]
 	sets      []*chain.Set
+	seats     map[*chain.Set][]*Peer
 	breadth   breadth
 	errands   []*Errand
 	asks      []Ask
@@ -92,6 +95,7 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	if p == nil {
 		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}, silence: newSilence()}
 		t.byKey[key] = p
+		t.seat(key, p)
 	}
 	if !p.Up {
 		t.connected = append(t.connected, p)
@@ -100,6 +104,7 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p.Up, p.Indirect = true, indirect
 	t.hear(p)
 	p.Link++
+	t.changes.note(p)
 	return p
 }
 
@@ -111,8 +116,10 @@ func (t *Table) Down(key chain.Key) {
 	}
 	p.Up, p.Status, p.HasStatus = false, wire.Status{}, false
 	t.connected = slices.DeleteFunc(t.connected, func(other *Peer) bool { return other == p })
+	t.changes.note(p)
 	if p.Guest() {
 		delete(t.byKey, key)
+		t.seat(key, nil)
 	}
 }
 
@@ -126,6 +133,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	if status != nil {
 		p.Status, p.HasStatus, p.StatusAt = *status, true, p.Heard
 		p.word = word{status.Fork, status.Turns}
+		t.changes.note(p)
 		if status.Voting {
 			p.Voted = p.Heard
 		}
@@ -143,14 +151,21 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 func (t *Table) NoteVote(from chain.Key, at chain.Position) {
 	if p := t.byKey[from]; p != nil && p.HasStatus && p.Status.Fork == at.Fork && at.Height > 0 && p.Status.Height < at.Height-1 {
 		p.Status.Height, p.Status.Wish, p.Status.Valid = at.Height-1, 0, 0
+		t.changes.note(p)
 	}
 }
 
 // Follow names the sets whose stake counts. A peer in none of them is a guest.
 func (t *Table) Follow(sets ...*chain.Set) {
-	t.sets = sets
+	t.sets, t.seats = nil, nil
+	for _, set := range sets {
+		if !slices.Contains(t.sets, set) {
+			t.sets = append(t.sets, set)
+		}
+	}
 	maps.DeleteFunc(t.byKey, func(key chain.Key, p *Peer) bool {
 		p.weight = t.weigh(key)
+		t.changes.note(p)
 		return p.Guest() && !p.Up
 	})
 }

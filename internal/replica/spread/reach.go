@@ -28,6 +28,7 @@ type reach struct {
 	// lackedAt is when it last had no link to some validator that may be about to dial.
 	lackedAt, recountAt chain.Time
 	absent              map[chain.Key]absence
+	warning             peers.Census[struct{}]
 	// forgot says that a restart has emptied its pool, and that it has yet to be briefed.
 	forgot bool
 	// ownersStart says that it has restarted, and that the other owners may be doing so too.
@@ -52,7 +53,7 @@ func (r *reach) recount() {
 		return
 	}
 	count := func(q *quorum, counts func(*peers.Peer) bool) {
-		there := set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return key == r.Self || counts(r.Peers.Get(key)) }))
+		there := set.IsQuorum(set.StakeOfKey(r.Self) + r.Peers.StakeOf(set, counts))
 		if !there || !q.there || now.Sub(r.recountAt) > pool.Patience {
 			q.since = now
 		}
@@ -73,8 +74,9 @@ func (r *reach) recount() {
 func (r *reach) noteAbsent(set *chain.Set) {
 	now, before := r.Clock.Now(), r.absent
 	r.absent = nil
-	for _, v := range set.Voters() {
-		if v.Key == r.Self || r.Peers.Serves(r.Peers.Get(v.Key)) {
+	for i, p := range r.Peers.Seats(set) {
+		v := set.At(i)
+		if r.Peers.Serves(p) || v.Key == r.Self || v.Key == chain.Keyless {
 			continue
 		}
 		a := cmp.Or(before[v.Key], absence{since: now})
@@ -107,8 +109,8 @@ func (r *reach) mayOffer() bool {
 func (r *reach) awaitsBriefing(q quorum) bool {
 	allLinked := min(max(q.since, r.lackedAt), q.since.Add(relinkTime))
 	due := allLinked.Add(pool.Patience)
-	mayHaveNews := func(p *peers.Peer) bool { return warnsOfVoids(p) && !r.sharesVoids(p, q.since) }
-	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || slices.ContainsFunc(r.Peers.Connected(), mayHaveNews)))
+	mayHaveNews := func(p *peers.Peer) bool { return !r.sharesVoids(p, q.since) }
+	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || (r.warning.Any(r.Peers, struct{}{}, warnsOfVoids) && r.warning.AnyAlso(mayHaveNews))))
 }
 
 // sharesVoids reports that a peer has said, since some time, that it holds just the voids that this node does.

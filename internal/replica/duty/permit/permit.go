@@ -9,7 +9,7 @@ import (
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/height"
-	"harbor.example/kestrel/internal/replica/network"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/startup"
 )
@@ -21,16 +21,18 @@ type Config struct {
 	Signing   *signer.Queue
 	Start     *startup.Machine
 	Freshness *startup.Freshness
-	Net       *network.Network
+	Peers     *peers.Table
 
 	Height *height.Current
 }
 
-// A Permit keeps only what a standby needs for its takeover.
+// A Permit keeps what a standby needs for its takeover, and a count of who has saved the reset.
 type Permit struct {
 	Config
 	// Best has the position of the best certificate seen, on this fork and the one before.
 	Best map[chain.Fork]chain.Position
+
+	savers peers.Census[chain.Hash]
 }
 
 // FreeToSign reports whether the node would vote at this height, were it in the set.

@@ -1,6 +1,9 @@
 package permit
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/peers"
+)
 
 // SavedReset is as in wire.Status. A log that is not fresh may have taken a lost reset from a peer,
 // after this node told a restored anchor that it held none.
@@ -14,8 +17,6 @@ func (p *Permit) SavedReset() chain.Hash {
 // QuorumHasSavedReset reports that no restore of the anchor can lose this fork: any roll call of its set meets an honest holder.
 func (p *Permit) QuorumHasSavedReset() bool {
 	own, set := p.SavedReset(), p.Height.Set
-	return !own.IsZero() && set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
-		peer := p.Net.Find(key)
-		return key == p.Self || (peer != nil && peer.Status.SavedReset == own)
-	}))
+	hasSaved := func(peer *peers.Peer) bool { return peer.Key != p.Self && peer.Status.SavedReset == own }
+	return !own.IsZero() && set.IsQuorum(set.StakeOfKey(p.Self)+p.savers.Stake(p.Peers, set, own, hasSaved))
 }
