@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -122,5 +123,26 @@ func BenchmarkRotaOf500(b *testing.B) {
 	set := setOf(slices.Repeat([]chain.Stake{100}, 500)...)
 	for height := chain.Height(0); b.Loop(); height++ {
 		set.Draw(chain.Hash{}, height)
+	}
+}
+
+func TestReachedIsTheHighestValueWithEnoughStakeAtOrAboveIt(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		members, values := make([]chain.Validator, 1+dice.IntN(12)), []uint64{}
+		for i := range members {
+			members[i], values = chain.Validator{Key: chain.Key{byte(i)}, Stake: 1 + chain.Stake(dice.IntN(9))}, append(values, dice.Uint64N(6))
+		}
+		set := chain.NewSet(members, len(members))
+		least := chain.Stake(dice.Uint64N(uint64(set.Total()) + 2))
+		var want uint64
+		for _, value := range values {
+			if set.StakeOf(func(key chain.Key) bool { i, _ := set.Index(key); return values[i] >= value }) >= least {
+				want = max(want, value)
+			}
+		}
+		if got := set.Reached(func(s chain.Stake) bool { return s >= least }, func(i int) uint64 { return values[i] }); got != want {
+			t.Fatalf("%v with %v: %d has reached %d, want %d", set.Members(), values, least, got, want)
+		}
 	}
 }

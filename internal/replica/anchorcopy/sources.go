@@ -17,6 +17,8 @@ const (
 	MaxSources = 4
 	// lagStep rounds off what peers say of their lag, so that those who are about as prompt share the work.
 	lagStep = 20 * time.Millisecond
+	// Links that come or go are no reason to choose again while they are under one in fewOf.
+	fewOf = 16
 )
 
 // Sources chooses the peers that push the anchor's news to this node. One is the last to bring an entry first, which no
@@ -68,20 +70,27 @@ func (s *Sources) Tags() []wire.Tag { return s.tags }
 // Step chooses again after each entry, and when peers come or go.
 func (s *Sources) Step() {
 	isLost := func(p *peers.Peer) bool { return !s.table.Serves(p) }
-	if s.among == len(s.table.Connected()) && !slices.ContainsFunc(s.chosen, isLost) {
+	linked := len(s.table.Connected())
+	if s.among > 0 && max(linked-s.among, s.among-linked) <= s.among/fewOf && !slices.ContainsFunc(s.chosen, isLost) {
 		return
 	}
-	s.among = len(s.table.Connected())
+	s.among = linked
 	line := s.drawByStake(slices.DeleteFunc(slices.Clone(s.table.Connected()), isLost))
-	if len(line) > 1 {
-		slices.SortStableFunc(line[1:], func(a, b *peers.Peer) int {
-			return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), cmp.Compare(a.Status.Lag, b.Status.Lag))
-		})
+	s.chosen, s.tags = nil, nil
+	for len(s.chosen) < MaxSources && len(line) > 0 {
+		next := line[0]
+		if len(s.chosen) > 0 {
+			next = slices.MinFunc(line, s.compare)
+		}
+		s.chosen, line = append(s.chosen, next), slices.DeleteFunc(line, func(p *peers.Peer) bool { return p == next })
 	}
-	s.chosen, s.tags = line[:min(len(line), MaxSources)], nil
 	for _, p := range s.chosen {
 		s.tags = append(s.tags, wire.TagOf(p.Key))
 	}
+}
+
+func (s *Sources) compare(a, b *peers.Peer) int {
+	return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), cmp.Compare(a.Status.Lag, b.Status.Lag))
 }
 
 // rank puts guests after validators, since anyone can be many of them. A peer that names no source does not relay.

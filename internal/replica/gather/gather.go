@@ -75,6 +75,7 @@ type Gatherer struct {
 	// failed are the collectors that did not do their job, and forgers the links that brought a forgery.
 	failed, forgers bars.List
 
+	probes     probes
 	posts      posts
 	checks     checks
 	desks      [wire.Pairs]desk
@@ -157,7 +158,7 @@ func (g *Gatherer) Want(others []chain.Validator) {
 		g.others, byTag[wire.TagOf(v.key)] = append(g.others, v), v
 		g.setTakes(v, v.takes)
 	}
-	g.byTag, g.reviewed, g.sites.surveyedAt = byTag, 0, 0
+	g.byTag, g.reviewed, g.sites.surveyedAt, g.probes.chaseAt = byTag, 0, 0, 0
 }
 
 // LinkUp forgets a validator's clock. It may have restarted with another, and would go unheard until that caught up.
@@ -172,6 +173,7 @@ func (g *Gatherer) LinkUp(key chain.Key) {
 func (g *Gatherer) LinkDown(key chain.Key) {
 	if v := g.find(key); v != nil {
 		g.setTakes(v, 0)
+		g.probes.chaseAt = 0
 		if v.measured() {
 			g.sites.surveyedAt = 0
 		}

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,19 @@ const (
 	overdueAfter = 400 * time.Millisecond
 	// probesAtOnce keeps a set that is short of CPU from adding a message between every pair to its load.
 	probesAtOnce = 32
+	// A review considers lookedAtOnce for a new measurement, and takes remeasuredAtOnce at most.
+	lookedAtOnce, remeasuredAtOnce = 32, 2
 )
+
+// probes is where this node has got with its own.
+type probes struct {
+	// told were needed at the last review.
+	told []*validator
+	// chaseAt is the earliest time at which an answer or a status can be overdue.
+	chaseAt chain.Time
+	// turn is the place of the last validator that was considered for a new measurement.
+	turn int
+}
 
 // A contact is what two validators have told each other over their present link.
 type contact struct {
@@ -53,27 +66,79 @@ func (g *Gatherer) answers(v *validator) bool {
 	return g.cfg.Table.Serves(g.peerOf(v)) && v.measured() && (!v.open || g.now().Sub(v.askedAt) < probePatience+v.trip)
 }
 
-// sendProbes tells collectors what is needed of them, and measures distance. It also
-// fetches each status that has not come, so that collectors can't make a validator seem silent.
+// sendProbes tells collectors what is needed of them, and measures distance.
 func (g *Gatherer) sendProbes() {
-	now, spared, overdue := g.now(), g.Spared() != 0, g.Heartbeat()+overdueAfter
-	room, routine, first := probesAtOnce+len(g.others)/8, 2, g.cfg.Dice.IntN(len(g.others)+1)
-	for i := range g.others {
-		v := g.others[(first+i)%len(g.others)]
-		p := g.peerOf(v)
-		switch age := now.Sub(v.sentAt); {
-		case p == nil || !p.Up || p.Indirect:
-		case v.needed != v.probe.Tracks:
-			g.sendProbe(v)
-		case !g.on || room == 0 || age < probePatience:
-		case v.open || !v.measured() || (spared && now.Sub(p.StatusAt) >= overdue):
-			room--
-			g.sendProbe(v)
-		case routine > 0 && (age >= remeasure || (age >= remeasureSoon && len(v.trips) < tripsKept)):
-			routine--
+	for _, v := range slices.Concat(g.needs, g.probes.told) {
+		if v.needed != v.probe.Tracks && g.isLinked(v) {
 			g.sendProbe(v)
 		}
 	}
+	g.probes.told = append(g.probes.told[:0], g.needs...)
+	if g.on && len(g.others) > 0 {
+		g.chase()
+		g.remeasure()
+	}
+}
+
+func (g *Gatherer) isLinked(v *validator) bool {
+	p := g.peerOf(v)
+	return p != nil && p.Up && !p.Indirect
+}
+
+// chase probes those that have not answered. It also fetches each status that has not come, so that collectors can't make a validator seem silent.
+func (g *Gatherer) chase() {
+	now, spared, overdue := g.now(), g.Spared() != 0, g.Heartbeat()+overdueAfter
+	if now < g.probes.chaseAt {
+		return
+	}
+	g.probes.chaseAt = now.Add(probePatience)
+	room, first := probesAtOnce+len(g.others)/8, g.cfg.Dice.IntN(len(g.others))
+	for i := range g.others {
+		v := g.others[(first+i)%len(g.others)]
+		if !g.isLinked(v) {
+			continue
+		}
+		due, answered := v.sentAt.Add(probePatience), v.measured() && !v.open
+		if answered {
+			due = max(due, v.peer.StatusAt.Add(overdue))
+		}
+		if now >= due && room > 0 && (spared || !answered) {
+			room--
+			g.sendProbe(v)
+		} else {
+			g.probes.chaseAt = min(g.probes.chaseAt, due)
+		}
+	}
+}
+
+// remeasure goes round the validators. A first trip may be from a busy start, so each gets a second when there is little else to do.
+// Only those that could become a collector here get a third soon.
+func (g *Gatherer) remeasure() {
+	room := remeasuredAtOnce
+	for range min(lookedAtOnce, len(g.others)) {
+		g.probes.turn = (g.probes.turn + 1) % len(g.others)
+		v := g.others[g.probes.turn]
+		age := g.now().Sub(v.sentAt)
+		if age < remeasureSoon || !v.measured() || v.open || !g.isLinked(v) {
+			continue
+		}
+		if age >= remeasure || (len(v.trips) == 1 && room == remeasuredAtOnce) || (len(v.trips) < tripsKept && g.isCandidate(v)) {
+			g.sendProbe(v)
+			if room--; room == 0 {
+				return
+			}
+		}
+	}
+}
+
+// isCandidate reports that a validator collects for this node, or would if it were near.
+func (g *Gatherer) isCandidate(v *validator) bool {
+	for t := range g.tracks {
+		if g.inGroup(v) && g.rank(v, t) >= g.rank(cmp.Or(g.tracks[t].collector, g.self), t) {
+			return true
+		}
+	}
+	return false
 }
 
 // Check asks a validator straight if it has not been heard for some time, before collectors could cost it its turn.

@@ -24,6 +24,8 @@ const (
 type sites struct {
 	// near could collect for this node, and far are in other sites. The nearest come first.
 	near, far []*validator
+	// groupBits are those of a validator's group that part this node's site.
+	groupBits uint64
 	// surveyedAt is 0 once they must be divided anew.
 	surveyedAt chain.Time
 }
@@ -61,9 +63,11 @@ func (g *Gatherer) divide() (near, far []*validator) {
 			far = append(far, v)
 		}
 	}
-	groups := uint64(1) << bits.Len(uint(len(near)/mostAudience))
-	return slices.DeleteFunc(near, func(v *validator) bool { return v.group%groups != g.self.group%groups }), far
+	g.sites.groupBits = uint64(1)<<bits.Len(uint(len(near)/mostAudience)) - 1
+	return slices.DeleteFunc(near, func(v *validator) bool { return !g.inGroup(v) }), far
 }
+
+func (g *Gatherer) inGroup(v *validator) bool { return (v.group^g.self.group)&g.sites.groupBits == 0 }
 
 // medianTrip goes by stake, so that it lies between two honest validators' trips.
 func (g *Gatherer) medianTrip(nearestFirst []*validator) (trip time.Duration, known bool) {

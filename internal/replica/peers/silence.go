@@ -28,6 +28,8 @@ type listening struct {
 	alone bool
 	// returned were missed, and have just been heard again.
 	returned []chain.Key
+	// missed is no less than the number that have yet to.
+	missed int
 }
 
 // silence is one peer's record.
@@ -70,6 +72,7 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 		s.wait.Least = pulse
 		if s.missedAt == 0 && age(p.Heard) >= max(s.wait.Limit(), usual+pulse) {
 			s.missedAt = now
+			l.missed++
 		}
 		s.wait.Observe(usual)
 	}
@@ -90,6 +93,7 @@ func (t *Table) hear(p *Peer) {
 	s, now := &p.silence, t.clock.Now()
 	if s.missedAt != 0 {
 		t.listening.returned = append(t.listening.returned, p.Key)
+		t.listening.missed--
 		if now.Sub(s.missedAt) < stallMargin {
 			s.wait.BackOff()
 		} else {
@@ -109,6 +113,9 @@ func (t *Table) MissedPulse(key chain.Key) bool {
 	p := t.byKey[key]
 	return p != nil && p.silence.missedAt != 0
 }
+
+// AnyMissedPulse is false only if none has.
+func (t *Table) AnyMissedPulse() bool { return t.listening.missed > 0 }
 
 // TakeReturned returns the validators to tell that they were missed.
 func (t *Table) TakeReturned() (keys []chain.Key) {

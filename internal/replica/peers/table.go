@@ -62,6 +62,7 @@ type Table struct {
 	byKey     map[chain.Key]*Peer
 	connected []*Peer
 	changes   changes
+	relinks   uint64
 	indirect  Census[struct{}]
 	sets      []*chain.Set
 	seats     map[*chain.Set][]*Peer
@@ -104,6 +105,7 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p.Up, p.Indirect = true, indirect
 	t.hear(p)
 	p.Link++
+	t.relinks++
 	t.changes.note(p)
 	return p
 }
@@ -116,6 +118,7 @@ func (t *Table) Down(key chain.Key) {
 	}
 	p.Up, p.Status, p.HasStatus = false, wire.Status{}, false
 	t.connected = slices.DeleteFunc(t.connected, func(other *Peer) bool { return other == p })
+	t.relinks++
 	t.changes.note(p)
 	if p.Guest() {
 		delete(t.byKey, key)
@@ -175,6 +178,9 @@ func (t *Table) Get(key chain.Key) *Peer { return t.byKey[key] }
 
 // Connected returns the peers that are up, oldest link first. The caller must not change the slice.
 func (t *Table) Connected() []*Peer { return t.connected }
+
+// Relinks counts the links that have come or gone.
+func (t *Table) Relinks() uint64 { return t.relinks }
 
 // Live reports that a peer is heard, even if only through others.
 func (t *Table) Live(p *Peer) bool {

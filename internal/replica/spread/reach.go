@@ -12,7 +12,8 @@ import (
 
 const (
 	// Every status asks for a count of the whole set, so one stands for recountEach a validator.
-	recountEach = 100 * time.Microsecond
+	// It stands for settledEach while a quorum is there and no link comes or goes.
+	recountEach, settledEach = 100 * time.Microsecond, 500 * time.Microsecond
 	// relinkTime is how long after the first links the last may come: a dial times out, and the next waits its turn.
 	relinkTime      = 3 * time.Second
 	longestBriefing = relinkTime + pool.Patience
@@ -27,6 +28,8 @@ type reach struct {
 	linked, heard quorum
 	// lackedAt is when it last had no link to some validator that may be about to dial.
 	lackedAt, recountAt chain.Time
+	settledUntil        chain.Time
+	relinks             uint64
 	absent              map[chain.Key]absence
 	warning             peers.Census[struct{}]
 	// forgot says that a restart has emptied its pool, and that it has yet to be briefed.
@@ -49,12 +52,12 @@ type absence struct {
 
 func (r *reach) recount() {
 	now, set := r.Clock.Now(), r.Turns.Set()
-	if now < r.recountAt {
+	if now < r.recountAt || (now < r.settledUntil && r.relinks == r.Peers.Relinks()) {
 		return
 	}
 	count := func(q *quorum, counts func(*peers.Peer) bool) {
 		there := set.IsQuorum(set.StakeOfKey(r.Self) + r.Peers.StakeOf(set, counts))
-		if !there || !q.there || now.Sub(r.recountAt) > pool.Patience {
+		if !there || !q.there || now.Sub(max(r.recountAt, r.settledUntil)) > pool.Patience {
 			q.since = now
 		}
 		q.there = there
@@ -68,6 +71,9 @@ func (r *reach) recount() {
 	starts := func(v chain.Validator) bool { p := r.Peers.Get(v.Key); return r.Peers.Serves(p) && !p.Status.Spreads }
 	r.ownersStart = r.ownersStart && (!r.heard.there || (now.Sub(r.heard.since) < longestBriefing && slices.ContainsFunc(set.Members(), starts)))
 	r.recountAt = now.Add(time.Duration(set.Len()) * recountEach)
+	if r.linked.there && r.lackedAt != now && !r.forgot && !r.ownersStart {
+		r.settledUntil, r.relinks = now.Add(time.Duration(set.Len())*settledEach), r.Peers.Relinks()
+	}
 }
 
 // noteAbsent waits for no validator twice, or one that is down would stop all payments while the quorum comes and goes.

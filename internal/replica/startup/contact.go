@@ -51,7 +51,10 @@ func (m *Machine) stepContact(v *View) {
 	m.reached(v, v.Now.Add(lookEvery))
 	copy(c.looks[:], c.looks[1:])
 	c.looks[silentLooks] = v.Now
-	m.reviewPeers(v)
+	allWell := m.allAreInTouch(v)
+	if !allWell || v.MissedPulse != nil {
+		m.reviewPeers(v)
+	}
 	m.dropSettledVotes(v)
 	if m.lastAtStart.Height > 0 && !m.readiness.caughtUp && v.Set.MeetsEveryQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting })) {
 		c.tooFewVoted = v.Now
@@ -72,7 +75,10 @@ func (m *Machine) stepContact(v *View) {
 
 	// A certificate shows a path from a quorum, however few the links, unless honest validators say that none leads back.
 	set := v.Set
-	apart, deaf := m.apart(v, set)
+	var apart, deaf chain.Stake
+	if !allWell {
+		apart, deaf = m.apart(v, set)
+	}
 	excused := c.unsettled > c.since() || (c.certified > c.since() && !set.MeetsEveryQuorum(deaf))
 	switch {
 	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.

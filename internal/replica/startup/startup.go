@@ -150,6 +150,7 @@ type Output struct {
 type Machine struct {
 	cfg   Config
 	peers map[chain.Key]*peer
+	roll  roll
 	// marks run ahead of saved, which is what the caller was last told to save.
 	marks, saved signer.Marks
 	// lastAtStart is the highest thing that the record showed at this start.
@@ -172,12 +173,12 @@ type Machine struct {
 }
 
 type peer struct {
-	status   wire.Status
-	statusAt chain.Time
-	// freeFrom is the height that was open when it came to say that it may sign.
-	freeFrom chain.Height
 	// heard is when its last message came, and deaf when it last said that it hears nothing from this node.
 	heard, deaf chain.Time
+	status      wire.Status
+	statusAt    chain.Time
+	// freeFrom is the height that was open when it came to say that it may sign.
+	freeFrom chain.Height
 	// told is when it was last told the same.
 	told   chain.Time
 	linked bool
@@ -230,10 +231,11 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 			p.freeFrom = s.Height + 1
 		}
 		p.status, p.statusAt = *s, now
+		m.roll.sitters = m.roll.sitters || s.SitsOut
 		m.readiness.hear(s)
 	}
 	if message.Unheard {
-		p.deaf = now
+		p.deaf, m.roll.deaf = now, now
 	}
 }
 
@@ -290,7 +292,7 @@ func (m *Machine) peer(key chain.Key) *peer {
 	p := m.peers[key]
 	if p == nil {
 		p = &peer{}
-		m.peers[key] = p
+		m.peers[key], m.roll.set = p, nil
 	}
 	return p
 }

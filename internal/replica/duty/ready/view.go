@@ -29,7 +29,9 @@ func (w *Watch) View() *startup.View {
 	if w.Start.Inherits() {
 		v.Saved = w.saved()
 	}
-	v.Alone, v.MissedPulse = w.Peers.Alone(), w.Peers.MissedPulse
+	if v.Alone = w.Peers.Alone(); w.Peers.AnyMissedPulse() {
+		v.MissedPulse = w.Peers.MissedPulse
+	}
 	keys, _ := w.Freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), w.Anchor.Allows(release.Echoes)
 	v.NoVoids = !w.Spread.Owner.VoidsMayWait() && w.Anchor.Allows(release.NoVoidsMark)
