@@ -43,10 +43,11 @@ func (n *Network) Announce(news wire.News, hasty bool) {
 
 // SendOn sends a message to the peers that take any of some tracks straight, or to all if the round is late.
 func (n *Network) SendOn(tracks wire.Tracks, m *wire.Message) {
-	n.sendWhere(m, func(p *Peer) bool { return !p.follows() && (n.late || p.Status.Spared&tracks != tracks) })
+	straight := n.sendsStraight()
+	n.sendWhere(m, func(p *Peer) bool { return !p.follows() && (straight || p.Status.Spared&tracks != tracks) })
 	// A node that has collectors needs no envelope even for its own tracks, since it listens to another site too.
 	n.sendOnceSigned(n.overlay.BroadcastWhere(n.now(), m, func(key chain.Key) bool {
-		return n.late || n.peers[key] == nil || n.peers[key].Status.Spared == 0
+		return straight || n.peers[key] == nil || n.peers[key].Status.Spared == 0
 	}))
 }
 
@@ -78,12 +79,12 @@ func (n *Network) deliverCollected(from chain.Key, m *wire.Message) {
 
 // reliesOnEnvelopes reports that a stall may be their fault.
 func (n *Network) reliesOnEnvelopes() bool {
-	return !n.Gatherer.InUse() || n.late || slices.ContainsFunc(n.connected, func(p *Peer) bool { return p.Indirect && p.Status.Spared == 0 })
+	return !n.Gatherer.InUse() || n.sendsStraight() || slices.ContainsFunc(n.connected, func(p *Peer) bool { return p.Indirect && p.Status.Spared == 0 })
 }
 
 // Sites returns how many peers take a track straight, on average, or 0 if there are no collectors to rely on.
 func (n *Network) Sites() int {
-	if !n.Gatherer.InUse() || n.late {
+	if !n.Gatherer.InUse() || n.sendsStraight() {
 		return 0
 	}
 	straight := 0
@@ -95,11 +96,17 @@ func (n *Network) Sites() int {
 	return max((straight+wire.TrackCount/2)/wire.TrackCount, 1)
 }
 
+// sendsStraight reports that this node leaves nothing to collectors. All who vote on the first blocks of a fork
+// do so by themselves, so none has to say that it is spared nothing, and to take that back a moment later.
+func (n *Network) sendsStraight() bool {
+	round := n.cfg.Round()
+	return n.late || (round.OpensFork && round.Set.Len() <= mostStraight)
+}
+
 func (n *Network) stepGatherer() {
 	round := n.cfg.Round()
 	was := n.late && round.Height == n.lateAt
-	opens := round.OpensFork && round.Set.Len() <= mostStraight
-	n.late = was || (n.Gatherer.InUse() && (opens || round.Number >= gatheredRounds || n.cfg.Clock.Reached(round.Began.Add(gatherFor))))
+	n.late = was || (n.Gatherer.InUse() && (round.Number >= gatheredRounds || n.cfg.Clock.Reached(round.Began.Add(gatherFor))))
 	n.lateAt = round.Height
 	n.Gatherer.Step(n.member && n.inMesh && n.cfg.Allows(release.Tracks), n.late)
 	if n.late && !was {

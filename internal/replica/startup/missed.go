@@ -70,7 +70,7 @@ func (m *Machine) needIsPlain(v *View) bool {
 
 func (m *Machine) needsSitters(v *View) bool {
 	var sound, sittingOut chain.Stake
-	if m.roll.sitters || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
+	if m.anyMaySitOut(v) {
 		// One that is behind may be freed by catching up.
 		sound, sittingOut = m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height })
 	}

@@ -148,9 +148,9 @@ type Output struct {
 
 // A Machine is driven by one goroutine.
 type Machine struct {
-	cfg   Config
-	peers map[chain.Key]*peer
-	roll  roll
+	cfg      Config
+	peers    map[chain.Key]*peer
+	overview overview
 	// marks run ahead of saved, which is what the caller was last told to save.
 	marks, saved signer.Marks
 	// lastAtStart is the highest thing that the record showed at this start.
@@ -231,11 +231,11 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 			p.freeFrom = s.Height + 1
 		}
 		p.status, p.statusAt = *s, now
-		m.roll.sitters = m.roll.sitters || s.SitsOut
+		m.overview.sitters = m.overview.sitters || s.SitsOut
 		m.readiness.hear(s)
 	}
 	if message.Unheard {
-		p.deaf, m.roll.deaf = now, now
+		p.deaf, m.overview.deaf = now, now
 	}
 }
 
@@ -292,7 +292,7 @@ func (m *Machine) peer(key chain.Key) *peer {
 	p := m.peers[key]
 	if p == nil {
 		p = &peer{}
-		m.peers[key], m.roll.set = p, nil
+		m.peers[key], m.overview.set = p, nil
 	}
 	return p
 }

@@ -59,5 +59,5 @@ func (m *Machine) hasAnsweredFirmly(key chain.Key) bool {
 func (m *Machine) forgetPeer(key chain.Key) {
 	m.keepAnswer(key, nil)
 	delete(m.peers, key)
-	m.roll.set = nil
+	m.overview.set = nil
 }

@@ -54,6 +54,9 @@ func (m *Machine) lacksWords(v *View) bool {
 }
 
 func (m *Machine) hasSitters(v *View) bool {
+	if !m.anyMaySitOut(v) {
+		return false
+	}
 	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
 	return v.Fresh && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut) && v.Set.Has(m.cfg.Self)
 }
