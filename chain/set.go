@@ -39,7 +39,7 @@ func NewSet(candidates []Validator, limit int) *Set {
 		}
 		return a.Key.Compare(b.Key)
 	})
-	s := &Set{members: slices.Clone(members[:min(limit, len(members))]), index: map[Key]int{}}
+	s := &Set{members: slices.Clone(members[:min(limit, len(members))]), index: make(map[Key]int, min(limit, len(members)))}
 	for i, v := range s.members {
 		s.index[v.Key] = i
 		s.total += v.Stake

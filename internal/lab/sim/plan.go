@@ -60,8 +60,6 @@ type plan struct {
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
-	// passTime is how long a pass of a node's loop keeps it from its next input.
-	passTime time.Duration
 	// A node's cores take these times to check a signature, to execute a payment, and to send or receive.
 	signatureTime, paymentTime, messageTime, kilobyteTime time.Duration
 	// uplinkRate is the bytes that a node can send in a second, or 0 for any number.

@@ -51,9 +51,9 @@ type process struct {
 	wanted map[chain.Key]bool
 	links  []*process
 	// inbox holds inputs until the loop's next pass, which is at wake.
-	inbox           []func()
-	wake, steppedAt chain.Time
-	lanes           [jobs.Parallel]lane
+	inbox []func()
+	wake  chain.Time
+	lanes [jobs.Parallel]lane
 	// held has the work that came due during a pause.
 	paused bool
 	held   []func()
@@ -212,7 +212,7 @@ func (p *process) resume() {
 // input queues a call on the loop. Those that arrive close together share one Step.
 func (p *process) input(call func()) {
 	p.inbox = append(p.inbox, call)
-	p.wakeAt(max(p.w.now+1, p.steppedAt.Add(p.w.plan.passTime)))
+	p.wakeAt(p.w.now + 1)
 }
 
 func (p *process) wakeAt(t chain.Time) {
@@ -228,7 +228,7 @@ func (p *process) wakeAt(t chain.Time) {
 }
 
 func (p *process) step() {
-	p.wake, p.steppedAt = never, p.w.now
+	p.wake = never
 	if second := p.w.now / 1000; second != p.second {
 		p.second, p.steps = second, 0
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 // playGathered takes a large set through a reset, and bounds the messages that a block costs each node.
-func playGathered(t *testing.T, validators, messagesABlock int, passTime time.Duration) {
+func playGathered(t *testing.T, validators, messagesABlock int) {
 	shape := func(p *plan) {
 		p.validators, p.maxValidators, p.latency, p.paymentGap = validators, validators, 70*time.Millisecond, time.Second
-		p.epoch, p.passTime = 4*time.Second, passTime
+		p.epoch = 4 * time.Second
 	}
 	once(t, 0, shape, func(w *world) {
 		release := w.holdProofs()
@@ -42,10 +42,9 @@ func playGathered(t *testing.T, validators, messagesABlock int, passTime time.Du
 // Sent straight, votes alone would cost each node twice the set's size in messages.
 func TestThreeHundredValidatorsGatherTheirVotes(t *testing.T) {
 	t.Parallel()
-	playGathered(t, 300, 300, 0)
+	playGathered(t, 300, 300)
 }
 
-// A pass looks at every peer. With a pass for each millisecond's input, this would run for over an hour.
 func TestAThousandValidatorsKeepABlockASecondThroughAReset(t *testing.T) {
-	playGathered(t, 1000, 300, 25*time.Millisecond)
+	playGathered(t, 1000, 300)
 }

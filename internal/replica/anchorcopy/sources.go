@@ -17,8 +17,8 @@ const (
 	MaxSources = 4
 	// lagStep rounds off what peers say of their lag, so that those who are about as prompt share the work.
 	lagStep = 20 * time.Millisecond
-	// Links that come or go are no reason to choose again while they are under one in fewOf.
-	fewOf = 16
+	// A choice looks at every peer, so it stands for choiceGap for each of them.
+	choiceGap = 200 * time.Microsecond
 )
 
 // Sources chooses the peers that push the anchor's news to this node. One is the last to bring an entry first, which no
@@ -32,8 +32,10 @@ type Sources struct {
 	chosen []*peers.Peer
 	tags   []wire.Tag
 	// among is how many peers there were to choose from, or 0 if it is time to choose again.
-	among int
-	first chain.Key
+	among       int
+	standsUntil chain.Time
+	first       chain.Key
+	askers      peers.Census[chain.Key]
 	// lag is how long the anchor's last entries came after a peer's. behindSince is when a peer next brought one, or 0.
 	lag         time.Duration
 	behindSince chain.Time
@@ -70,11 +72,11 @@ func (s *Sources) Tags() []wire.Tag { return s.tags }
 // Step chooses again after each entry, and when peers come or go.
 func (s *Sources) Step() {
 	isLost := func(p *peers.Peer) bool { return !s.table.Serves(p) }
-	linked := len(s.table.Connected())
-	if s.among > 0 && max(linked-s.among, s.among-linked) <= s.among/fewOf && !slices.ContainsFunc(s.chosen, isLost) {
+	linked, now := len(s.table.Connected()), s.clock.Now()
+	if (s.among == linked || now < s.standsUntil) && !slices.ContainsFunc(s.chosen, isLost) {
 		return
 	}
-	s.among = linked
+	s.among, s.standsUntil = linked, now.Add(time.Duration(linked)*choiceGap)
 	line := s.drawByStake(slices.DeleteFunc(slices.Clone(s.table.Connected()), isLost))
 	s.chosen, s.tags = nil, nil
 	for len(s.chosen) < MaxSources && len(line) > 0 {
@@ -116,6 +118,12 @@ func (s *Sources) drawByStake(line []*peers.Peer) []*peers.Peer {
 		}
 	}
 	return line
+}
+
+// Askers returns the peers that name this node among their sources, by their keys.
+func (s *Sources) Askers(self chain.Key) []*peers.Peer {
+	askers := s.askers.Peers(s.table, self, func(p *peers.Peer) bool { return Asks(p, self) })
+	return slices.SortedFunc(askers, func(a, b *peers.Peer) int { return a.Key.Compare(b.Key) })
 }
 
 // Asks reports that a peer names a key among its sources.

@@ -1,6 +1,11 @@
 package peers
 
-import "harbor.example/kestrel/chain"
+import (
+	"iter"
+	"maps"
+
+	"harbor.example/kestrel/chain"
+)
 
 // changesKept is enough that a look at every peer is rare beside the changes which force it.
 const changesKept = 256
@@ -51,14 +56,10 @@ func (c *Census[About]) Any(t *Table, about About, match func(*Peer) bool) bool 
 	return len(c.matched) > 0
 }
 
-// AnyAlso reports that one of the peers last found passes another test, which may depend on anything.
-func (c *Census[About]) AnyAlso(test func(*Peer) bool) bool {
-	for p := range c.matched {
-		if test(p) {
-			return true
-		}
-	}
-	return false
+// Peers yields those that match, in no fixed order. match is as for Stake.
+func (c *Census[About]) Peers(t *Table, about About, match func(*Peer) bool) iter.Seq[*Peer] {
+	c.Stake(t, nil, about, match)
+	return maps.Keys(c.matched)
 }
 
 func (c *Census[About]) look(p *Peer, match func(*Peer) bool) {

@@ -115,8 +115,16 @@ func (r *reach) mayOffer() bool {
 func (r *reach) awaitsBriefing(q quorum) bool {
 	allLinked := min(max(q.since, r.lackedAt), q.since.Add(relinkTime))
 	due := allLinked.Add(pool.Patience)
-	mayHaveNews := func(p *peers.Peer) bool { return !r.sharesVoids(p, q.since) }
-	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || (r.warning.Any(r.Peers, struct{}{}, warnsOfVoids) && r.warning.AnyAlso(mayHaveNews))))
+	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || r.anyMayHaveNews(q.since)))
+}
+
+func (r *reach) anyMayHaveNews(since chain.Time) bool {
+	for p := range r.warning.Peers(r.Peers, struct{}{}, warnsOfVoids) {
+		if !r.sharesVoids(p, since) {
+			return true
+		}
+	}
+	return false
 }
 
 // sharesVoids reports that a peer has said, since some time, that it holds just the voids that this node does.

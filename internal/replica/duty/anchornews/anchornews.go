@@ -74,9 +74,9 @@ func (r *Relay) Step() {
 		news.AnchorNotice, r.notice = new(*notice), notice.Signature
 	}
 	var askers []chain.Key
-	for _, p := range r.Net.Connected() {
+	for _, p := range r.Sources.Askers(r.Self) {
 		// A follower gets its entries from the tree, and has no use for notices.
-		if anchorcopy.Asks(p.Peer, r.Self) && !p.Status.InTree && (p.Status.Entries < length || notice != nil) {
+		if !p.Status.InTree && (p.Status.Entries < length || notice != nil) {
 			askers, from = append(askers, p.Key), min(from, p.Status.Entries)
 		}
 	}
