@@ -124,7 +124,8 @@ func (g *Gatherer) remeasure() {
 		}
 		if age >= remeasure || (len(v.trips) == 1 && room == remeasuredAtOnce) || (len(v.trips) < tripsKept && g.isCandidate(v)) {
 			g.sendProbe(v)
-			if room--; room == 0 {
+			room--
+			if room == 0 {
 				return
 			}
 		}

@@ -29,7 +29,8 @@ func (w *Watch) View() *startup.View {
 	if w.Start.Inherits() {
 		v.Saved = w.saved()
 	}
-	if v.Alone = w.Peers.Alone(); w.Peers.AnyMissedPulse() {
+	v.Alone = w.Peers.Alone()
+	if w.Peers.AnyMissedPulse() {
 		v.MissedPulse = w.Peers.MissedPulse
 	}
 	keys, _ := w.Freshness.Keys()
