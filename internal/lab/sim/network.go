@@ -26,10 +26,16 @@ type network struct {
 
 // A partition loses what one side sends to the other, and unless it is oneWay, the replies too.
 type partition struct {
-	side   map[*node]bool
-	oneWay bool
+	side map[*node]bool
+	// between reach both sides.
+	between map[*node]bool
+	oneWay  bool
 	// noticed is set once the links across it have timed out.
 	noticed bool
+}
+
+func (p *partition) parts(a, b *node) bool {
+	return p.side[a] != p.side[b] && !p.between[a] && !p.between[b]
 }
 
 // A filter loses the messages that it matches.
@@ -76,7 +82,7 @@ func (w *world) relinkPair(a, b *node) {
 	mayStay := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && !w.severed[pairOf(a, b)]
 	mayOpen := mayStay && !pa.signerDown && !pb.signerDown
 	for _, p := range w.partitions {
-		if p.side[a] != p.side[b] {
+		if p.parts(a, b) {
 			mayOpen, mayStay = false, mayStay && !p.noticed
 		}
 	}
@@ -176,7 +182,7 @@ func (p *process) receive(from chain.Key, m *wire.Message) {
 
 func (w *world) loses(from, to *node, m *wire.Message) bool {
 	for _, p := range w.partitions {
-		if p.side[from] != p.side[to] && (p.side[from] || !p.oneWay) {
+		if p.parts(from, to) && (p.side[from] || !p.oneWay) {
 			return true
 		}
 	}

@@ -326,3 +326,18 @@ func TestALargeSetAmongStallsLosesOnlyALostSitesTurns(t *testing.T) {
 		w.expect(worst <= 2*time.Second, "the worst wait was %s", worst)
 	})
 }
+
+// setApart has two groups lose only each other. Their links time out as real ones do.
+func (w *world) setApart(some, others []*node) (heal func()) {
+	heal = w.cut(some, false, false)
+	p := w.partitions[len(w.partitions)-1]
+	p.between = map[*node]bool{}
+	for _, n := range w.nodes {
+		p.between[n] = !p.side[n] && !slices.Contains(others, n)
+	}
+	w.after(linkTimeout, func() {
+		p.noticed = true
+		w.relink(some...)
+	})
+	return heal
+}
