@@ -341,3 +341,53 @@ func (w *world) setApart(some, others []*node) (heal func()) {
 	})
 	return heal
 }
+
+// Links may come back so far apart that no majority's word of an absence arrives together.
+func TestASiteTakesNoTurnUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		site := w.site(0)
+		d, heal := w.beginDay(site), w.cut(site, false, false)
+		w.runFor(5 * time.Second)
+		w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool { return m.Missed }))
+		fetch := w.drop(func(_, to *node, m *wire.Message) bool { return m.Batch != nil && slices.Contains(site, to) })
+		heal()
+		for range 25 {
+			before := w.model.head()
+			w.commitBlocks(1)
+			w.expect(w.model.head().Tip != before.Tip, "block %d brought no batch", before.Height+1)
+		}
+		fetch()
+		w.within(10*time.Second, "the site has its turns again", func() bool { return !slices.ContainsFunc(site, saysSlow) })
+		d.crowd.stopped = true
+	})
+}
+
+func TestPaymentsAreOfferedAheadAgainAfterAnIdleBlock(t *testing.T) {
+	t.Parallel()
+	play(t, 3, acrossSites(10, false), func(w *world) {
+		d, unable := w.beginDay(w.site(0)), w.site(0)
+		d.crowd.swapped = 0
+		feed := w.drop(func(_, to *node, m *wire.Message) bool {
+			return (m.Batch != nil || m.Shard != nil) && slices.Contains(unable, to)
+		})
+		w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool {
+			if m.Status != nil {
+				m.Status.Slow = false
+			}
+			return false
+		}))
+		for before := (chain.Header{}); before.Tip != w.model.head().Tip; w.commitBlocks(1) {
+			before = w.model.head()
+		}
+		feed()
+		for fresh := w.model.head().Tip.Seq + 2; w.model.head().Tip.Seq < fresh; {
+			w.commitBlocks(1)
+		}
+		cut := w.model.batch(w.model.head().Tip.ID).header.Time
+		w.runFor(crowdTick)
+		missed := slices.ContainsFunc(d.crowd.orders, func(o *order) bool { return !o.paid && o.due < cut.Add(-150*time.Millisecond) })
+		w.expect(!missed, "the second batch after the idle block left out a payment that had long waited")
+		d.crowd.stopped = true
+	})
+}

@@ -88,7 +88,7 @@ func (c *Courier) offeringRound() spread.Round {
 	h := c.Height.State
 	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil, Voted: len(h.Mine) > 0}
 	if c.PaymentsOverdue() {
-		round.Due = c.Now()
+		round.Due, round.NextDue = c.Now(), h.Began.Add(c.BlockInterval()) // only an idle block waits to be due
 	}
 	if c.Orphans.Replay.MayOwe() {
 		round.NextDue = h.Opens // this block may be an instalment, which a fresh batch follows at once

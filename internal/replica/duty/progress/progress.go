@@ -4,6 +4,7 @@ package progress
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -38,6 +39,8 @@ type Meter struct {
 	Config
 	trail   jobs.Trail
 	overlap overlap
+	// behind says that the ledger has trailed the head by far, and has yet to reach it.
+	behind bool
 }
 
 // Held returns the highest batch that this node holds on the way to what it expects to commit.
@@ -95,7 +98,9 @@ func (m *Meter) NoteOwnPace() {
 		m.Peers.SetSlow(unfit && !holdsOrphans)
 		return
 	}
-	m.Peers.SetSlow(m.trail.Slow(m.Clock, m.Chain.Head().Tip.Seq, m.Held(), m.nextWaitsForCores()))
+	// Its turn could only bring an idle block, and the payments have gone to the next proposer.
+	m.behind = m.Anchor.Allows(release.Pulses) && !m.Ledger.RestsAtHead() && (m.behind || !m.Level())
+	m.Peers.SetSlow(m.trail.Slow(m.Clock, m.Chain.Head().Tip.Seq, m.Held(), m.nextWaitsForCores()) || m.behind)
 }
 
 // nextWaitsForCores reports that all of the next batch to execute has come.
