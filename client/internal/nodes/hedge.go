@@ -23,10 +23,13 @@ type hedging struct {
 	mu     sync.Mutex
 	waits  [Upload]patience.Wait
 	budget patience.Budget
+	// answers are timed from began.
+	answers patience.Answers[string]
+	began   time.Time
 }
 
 func newHedging() *hedging {
-	return &hedging{waits: [...]patience.Wait{
+	return &hedging{began: time.Now(), waits: [...]patience.Wait{
 		Proof:    patience.ForCall(0, LongestHold),
 		Commit:   patience.ForCall(250*time.Millisecond, LongestHold),
 		Finality: patience.ForCall(500*time.Millisecond, LongestHold),
@@ -39,8 +42,10 @@ func (h *hedging) with(f func()) {
 	f()
 }
 
-func (h *hedging) spend() (allowed bool) {
-	h.with(func() { allowed = h.budget.Spend() })
+// allows reports that a node which is late may be gone round. Only the first asking may use the budget.
+func (h *hedging) allows(t *try) (allowed bool) {
+	h.with(func() { allowed = h.answers.Outrun(t.Node, t.at.Sub(h.began)) || (!t.denied && h.budget.Spend()) })
+	t.denied = !allowed
 	return allowed
 }
 
@@ -65,5 +70,10 @@ func (t *Turn) Await(kind Delay) (answered func()) {
 	}
 	began, wait := time.Now(), &t.hedging.waits[kind]
 	t.hedging.with(func() { t.silence.Reset(wait.Limit()) })
-	return func() { t.hedging.with(func() { wait.Observe(time.Since(began)) }) }
+	return func() {
+		t.hedging.with(func() {
+			wait.Observe(time.Since(began))
+			t.hedging.answers.Note(t.Node, began.Sub(t.hedging.began), time.Since(t.hedging.began))
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -142,6 +143,27 @@ func TestAPaceThatIsUsualIsNoSilence(t *testing.T) {
 		}
 		if limit := s.hedging.waits[Finality].Limit(); attempts.Load() != 1 || limit < 2*time.Second || limit > 2*time.Second+patience.Silence {
 			t.Errorf("the last call asked %d nodes, and the limit is %s", attempts.Load(), limit)
+		}
+	})
+}
+
+func TestEveryCallLeavesALostNodeOnceAnotherHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := three(), time.Now()
+		var calls sync.WaitGroup
+		for range 100 {
+			calls.Go(func() {
+				must.Get(Persist(t.Context(), s, func(ctx context.Context, turn *Turn) (any, error) {
+					answered := turn.Await(Proof)
+					if Pause(ctx, map[string]time.Duration{"a": time.Minute, "b": 10 * time.Millisecond}[turn.Node]); ctx.Err() == nil {
+						answered()
+					}
+					return nil, ctx.Err()
+				}))
+			})
+		}
+		if calls.Wait(); time.Since(began) > 3*patience.Silence/2 {
+			t.Errorf("the last call took %s", time.Since(began))
 		}
 	})
 }

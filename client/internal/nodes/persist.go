@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/patience"
 )
 
 // CallsAtOnce hides the round trips of many proofs or orders.
@@ -67,8 +68,12 @@ func Persist[T any](ctx context.Context, s *Set, attempt func(context.Context, *
 				ended <- ending{t, value, err}
 			})
 		case t := <-silent:
-			if p.leading == t && len(p.idle) > 0 && s.hedging.spend() {
+			switch {
+			case p.leading != t || len(p.idle) == 0:
+			case s.hedging.allows(t):
 				p.leading = nil
+			default:
+				t.silence.Reset(patience.Silence / 3) // another call may soon find that only this node is silent
 			}
 		case e := <-ended:
 			e.silence.Stop()
@@ -107,6 +112,8 @@ type try struct {
 	Turn
 	at    time.Time
 	pause time.Duration
+	// denied says that the budget had nothing for it.
+	denied bool
 }
 
 func (s *Set) newPersistence() *persistence {

@@ -51,6 +51,9 @@ export class Nodes {
   /** Later calls start at the node that last worked. */
   #first = 0;
   #hedges = mostHedges;
+  readonly #answeredAt = new Map<Node, number>();
+  /** When the newest request began that has had an answer. */
+  #newestAnswered = 0;
   /** How long each kind of request has lately taken. */
   readonly usualMs = new Map<string, number>();
 
@@ -90,6 +93,11 @@ export class Nodes {
     return node.drips && this.all.some(({ reachable, drips }) => reachable && !drips);
   }
 
+  /** Reports that a node has answered nothing since some time, while another has answered a later request. To leave it takes no budget. */
+  #isOutrun(node: Node, since: number): boolean {
+    return (this.#answeredAt.get(node) ?? 0) <= since && this.#newestAnswered > since;
+  }
+
   #inTurn(): Node[] {
     const all = [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)];
     return all.sort((a, b) => Number(this.isOutpaced(a)) - Number(this.isOutpaced(b)));
@@ -101,10 +109,18 @@ export class Nodes {
     this.#hedges = Math.min(this.#hedges + hedgesPerCall, mostHedges);
     return new Promise<T>((resolve, reject) => {
       let running = 0;
-      const timed = async <R>(kind: string, request: Promise<R>) => {
+      const timed = async <R>(node: Node, kind: string, request: Promise<R>) => {
         const [began, usualMs] = [performance.now(), this.usualMs.get(kind) ?? 0];
-        const timer = setTimeout(() => this.#hedges >= 1 && visitNext() && this.#hedges--, usualMs + hedgeAfterMs);
+        const goRound = (mayUseBudget: boolean) => {
+          if (this.#isOutrun(node, began)) visitNext();
+          else if (mayUseBudget && this.#hedges >= 1) this.#hedges -= Number(visitNext());
+          // Another call may soon find that only this node is silent.
+          else timer = setTimeout(() => goRound(false), hedgeAfterMs / 3);
+        };
+        let timer = setTimeout(() => goRound(true), usualMs + hedgeAfterMs);
         const answer = await request.finally(() => clearTimeout(timer));
+        this.#answeredAt.set(node, performance.now());
+        this.#newestAnswered = Math.max(this.#newestAnswered, began);
         this.usualMs.set(kind, 0.75 * usualMs + 0.25 * (performance.now() - began));
         return answer;
       };
@@ -127,7 +143,9 @@ export class Nodes {
           if (!over.signal.aborted) this.startAt(node);
           resolve(result);
         };
-        attempt({ node, signal, timed }).then(succeed, (error: unknown) => fail(node, error));
+        attempt({ node, signal, timed: (kind, request) => timed(node, kind, request) }).then(succeed, (error: unknown) =>
+          fail(node, error),
+        );
         return true;
       };
       if (!visitNext()) reject(parent.reason);

@@ -59,21 +59,10 @@ func (r *run) watchPost(ctx context.Context, node int) (ended func(answered bool
 	return func(answered bool) {
 		close(done)
 		if now := r.now(); answered {
-			r.roster.nodes[node].answeredAt.Store(int64(now))
+			r.roster.noteAnswer(node, began, now)
 			r.with(func() { r.hedging.answer.Observe(now - began) })
 		}
 	}
-}
-
-// isOutrun reports that another node has answered since some time, and this one has not.
-func (r *roster) isOutrun(node int, since time.Duration) bool {
-	answered := func(i int) bool { return r.nodes[i].answeredAt.Load() > int64(since) }
-	for other := range r.nodes {
-		if answered(other) {
-			return !answered(node)
-		}
-	}
-	return false
 }
 
 // lose is for a node that seems gone or cut off. A wallet that learns that does not wait for its payments to be overdue.

@@ -51,7 +51,7 @@ func TestANodeIsShunnedForSilenceOnlyIfAnotherAnswers(t *testing.T) {
 	if r.isOutrun(0, time.Second) {
 		t.Fatal("the fault may be with the client")
 	}
-	r.nodes[1].answeredAt.Store(int64(2 * time.Second))
+	r.noteAnswer(1, 2*time.Second, 2*time.Second)
 	if !r.isOutrun(0, time.Second) || r.isOutrun(1, time.Second) {
 		t.Fatal("only the node that has not answered is outrun")
 	}

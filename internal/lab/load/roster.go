@@ -3,7 +3,9 @@ package load
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/internal/base/patience"
 )
@@ -23,13 +25,13 @@ type roster struct {
 	urls  []string
 	crowd bool
 	nodes []nodeState
+
+	mu sync.Mutex
+	// answers are to posts.
+	answers patience.Answers[int]
 }
 
-type nodeState struct {
-	shunned, lost atomic.Bool
-	// answeredAt is when it last answered a post.
-	answeredAt atomic.Int64
-}
+type nodeState struct{ shunned, lost atomic.Bool }
 
 func newRoster(urls []string, crowd bool) *roster {
 	return &roster{urls: urls, crowd: crowd, nodes: make([]nodeState, len(urls))}
@@ -81,11 +83,25 @@ func (r *roster) countUp() (up int) {
 	return up
 }
 
+func (r *roster) noteAnswer(node int, asked, at time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.answers.Note(node, asked, at)
+}
+
+func (r *roster) isOutrun(node int, since time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.answers.Outrun(node, since)
+}
+
 // pickLiveliest returns the node that has answered a post last, of those that are up and not to be avoided, or else any.
 func (r *roster) pickLiveliest(avoid ...int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	best := r.pickEvenly(avoid...)
 	for node := range r.nodes {
-		if !r.shunned(node) && !slices.Contains(avoid, node) && r.nodes[node].answeredAt.Load() > r.nodes[best].answeredAt.Load() {
+		if !r.shunned(node) && !slices.Contains(avoid, node) && r.answers.Last(node) > r.answers.Last(best) {
 			best = node
 		}
 	}

@@ -23,7 +23,7 @@ func TestAStreamIsOpenedAtTheLiveliestNodeOnceNewsIs300MillisecondsLate(t *testi
 	w := newWatchers(someNodes(), 0)
 	first := stepUntil(w, 0, time.Second, 100*time.Millisecond)
 	lively := w.roster.pickEvenly(first[0].node, first[1].node, first[2].node)
-	w.roster.nodes[lively].answeredAt.Store(1)
+	w.roster.noteAnswer(lively, 0, 1)
 	if len(first) != usualStreams || len(stepUntil(w, time.Second, 1350*time.Millisecond, 0)) > 0 {
 		t.Fatal("a stream was opened early")
 	}

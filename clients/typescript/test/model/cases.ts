@@ -175,6 +175,15 @@ export const cases: Stories = {
     await s.paid("1,2");
   },
 
+  async "every call leaves a lost node once another has answered"(s) {
+    await s.wallet.pay(order(1));
+    await s.wallet.outcome(order(1));
+    s.cluster.nodes[0].delayMs = Infinity;
+    const began = s.time.now;
+    await Promise.all(Array.from({ length: 100 }, () => s.wallet.outcome(order(1))));
+    same(s.time.now - began < 600, "true");
+  },
+
   async "nodes that are all silent get few early calls"(s) {
     await s.wallet.pay(order(1));
     for (const node of s.cluster.nodes) node.delayMs = 2000;
