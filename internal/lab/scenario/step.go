@@ -111,7 +111,7 @@ var actions = map[string]action{
 func (s *Step) arguments() map[string]any {
 	given := map[string]any{}
 	for field, value := range reflect.ValueOf(*s).Fields() {
-		if key := field.Tag.Get("toml"); !value.IsZero() && key != "at" && key != "do" && key != "say" {
+		if key := field.Tag.Get("toml"); field.IsExported() && !value.IsZero() && key != "at" && key != "do" && key != "say" {
 			given[key] = reflect.Indirect(value).Interface()
 		}
 	}

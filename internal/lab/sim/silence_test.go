@@ -391,3 +391,15 @@ func TestPaymentsAreOfferedAheadAgainAfterAnIdleBlock(t *testing.T) {
 		d.crowd.stopped = true
 	})
 }
+
+// A set this small has no collectors, so each of the two learns of the other's blocks only once they have committed.
+func TestTwoSitesOfASmallSetThatLoseOnlyEachOtherStillPay(t *testing.T) {
+	t.Parallel()
+	play(t, 1, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(nil)
+		w.untilHealed(w.setApart(w.site(0), w.site(2)))
+		w.runFor(8 * time.Second)
+		worst := d.worstWait()
+		w.expect(worst <= 2*time.Second, "the worst wait was %s", worst)
+	})
+}
