@@ -9,9 +9,10 @@ export scratch
 go test -c -tags faults -o "$scratch/sim.test" .
 
 one() {
-	local began=$SECONDS output niceness=5
-	[[ $1 =~ $unsplit ]] && niceness=0
-	if output=$(GOMAXPROCS=8 nice -n $niceness "$scratch/sim.test" -test.parallel 3 -test.timeout 60m -test.run "^$1\$" -part "$2" 2>&1); then
+	local began=$SECONDS output niceness=5 memory=3GiB
+	[[ $1 =~ $unsplit ]] && niceness=0 memory=6GiB
+	[[ $1 =~ ThousandValidators ]] && memory=16GiB
+	if output=$(GOMEMLIMIT=$memory GOMAXPROCS=8 nice -n $niceness "$scratch/sim.test" -test.parallel 3 -test.timeout 60m -test.run "^$1\$" -part "$2" 2>&1); then
 		echo "$((SECONDS - began)) s $1 $2" >>"$scratch/passed"
 	else
 		printf '%s\n' "$output"

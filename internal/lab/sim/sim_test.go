@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"testing"
@@ -16,9 +15,11 @@ import (
 
 var seedCount = flag.Int("seeds", defaultSeeds, "how many seeds TestSeeds runs")
 
+// heavyAtOnce is how many runs under load share a process. Each can keep a gigabyte.
+const heavyAtOnce = 2
+
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400)        // runs keep little and allocate much
-	debug.SetMemoryLimit(16 << 30) // but 1,000 validators keep gigabytes
+	TuneMemory(400, 16<<30)
 	m.Run()
 }
 
@@ -135,7 +136,7 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	seen := map[string]int{}
 	workers := runtime.GOMAXPROCS(0)
 	if first.Load {
-		workers = min(workers, 8) // each can take a gigabyte
+		workers = min(workers, heavyAtOnce)
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {

@@ -27,9 +27,9 @@ func TestAFloodDoesNotStallAThinGraph(t *testing.T) {
 	})
 }
 
-// playHeavy plays numbered cases, of which each takes a gigabyte, a few at a time.
+// playHeavy plays numbered cases under load, a few at a time.
 func playHeavy(t *testing.T, count uint64, play func(*testing.T, uint64)) {
-	run, room := inParts(t), make(chan struct{}, 4)
+	run, room := inParts(t), make(chan struct{}, heavyAtOnce)
 	for number := range count {
 		run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -51,7 +50,7 @@ func main() {
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
 		refuse("simulate takes only flags; -count and -workers start at 1, and -validators is at most 1,000")
 	}
-	debug.SetGCPercent(800) // runs keep little and allocate much
+	sim.TuneMemory(800, int64(min(2+*workers, 16))<<30)
 
 	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Outages: *outages, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
