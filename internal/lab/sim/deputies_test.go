@@ -127,7 +127,7 @@ func TestADeputyThatStallsBringsTheDrawBack(t *testing.T) {
 		w.commitBlocks(1)
 		stalled := w.model.head().Height + 2
 		w.drop(func(_, _ *node, m *wire.Message) bool {
-			return m.Proposal != nil && m.Proposal.Header.Height == stalled && m.Proposal.Round == 0
+			return (m.Proposal != nil && m.Proposal.Header.Height == stalled && m.Proposal.Round == 0) || (m.Part != nil && m.Part.Height == stalled && m.Part.Round == 0)
 		})
 		w.commitBlocks(3)
 		for range 12 {

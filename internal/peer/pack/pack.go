@@ -16,6 +16,8 @@ type Step struct {
 	// Time is the batch's in the last step, and a guess at it in the first.
 	Time chain.Time `json:"time"`
 	Last bool       `json:"last,omitempty"`
+	// Proposes says of a last step that the block will have this batch, and no new registration. So voters need not wait for the proposal.
+	Proposes bool `json:"proposes,omitempty"`
 	// Grants open a ration for each source that is new in this step. The batch's first is for the spelled payments.
 	Grants []Grant `json:"grants,omitempty"`
 	// Spelled are payments in the compact form. They come first, but a void goes where a picked run has the payment that it cancels.

@@ -77,6 +77,9 @@ func (m *Machine) Word(fork chain.Fork) wire.Turns {
 	return m.word
 }
 
+// Quick reports that the last few heights were, in a calm set that has deputies.
+func (m *Machine) Quick() bool { return m.quick >= leastQuick }
+
 // NoteSigning takes how long a vote waited to be signed. That needs the disk and both ends of a lane, so it shows a machine that stalls.
 func (m *Machine) NoteSigning(took time.Duration) {
 	m.signings = min(m.signings+1, signingsKept)
@@ -120,7 +123,7 @@ func (m *Machine) takeBack() {
 
 func (m *Machine) extend(v View) {
 	trip, known := m.cfg.QuorumTrip()
-	if !known || m.quick < leastQuick {
+	if !known || !m.Quick() {
 		return
 	}
 	takes := trip + signingsInATurn*m.signing

@@ -94,6 +94,13 @@ func (c *Current) Next(opens, due chain.Time) *State {
 	return h
 }
 
+// ChildWith returns the block after the head that brings a fresh batch and no registration.
+func (c *Current) ChildWith(batch chain.BatchRef) chain.Header {
+	block := c.Anchor.Child(c.Chain.Head(), c.Chain.Head().Cursor)
+	block.Tip, block.Carrying = batch, false
+	return block
+}
+
 // Position names a step of a round at this height.
 func (c *Current) Position(round chain.Round, step chain.Step) chain.Position {
 	return chain.Position{Fork: c.Fork(), Height: c.Number, Round: round, Step: step}

@@ -27,6 +27,8 @@ type Proposal struct {
 	Hash chain.Hash
 	// Fresh says that it brings a new batch.
 	Fresh bool
+	// Presumed says that this node has made it from the proposer's parts. It has no signature, and must not be sent.
+	Presumed bool
 	// PassedOn says that this node has sent it along its tracks.
 	PassedOn bool
 	// Review is whether the block can follow the head, with sound evidence.
@@ -76,6 +78,8 @@ type Config struct {
 type Table struct {
 	cfg  Config
 	kept map[chain.Position]*Proposal
+	// presumed stands in while none is kept for its round.
+	presumed *Proposal
 	// early were last heard again with the head at earlyAt.
 	early   map[chain.Key][]wire.Round
 	earlyAt chain.Height
@@ -98,7 +102,18 @@ func New(cfg Config) *Table {
 }
 
 // At returns nil if none is kept.
-func (t *Table) At(at chain.Position) *Proposal { return t.kept[at] }
+func (t *Table) At(at chain.Position) *Proposal {
+	if p := t.presumed; t.kept[at] == nil && p != nil && p.Vote.Position == at {
+		return p
+	}
+	return t.kept[at]
+}
+
+// Presume takes the block that a proposer's last part has promised for round 0. A vote for it is as safe as for any valid block.
+func (t *Table) Presume(block chain.Header, batch *chain.BatchHeader, proposer chain.Key) {
+	unsigned := &wire.Proposal{Header: block, Batch: batch}
+	t.presumed = &Proposal{Signed: unsigned, Vote: unsigned.Vote(), Proposer: proposer, Hash: block.Hash(), Fresh: true, Presumed: true}
+}
 
 // Hear takes a peer's copy of a proposal. It returns the kept one if the copy is of that, and an error for a forgery.
 func (t *Table) Hear(from chain.Key, signed *wire.Proposal) (*Proposal, error) {
@@ -175,7 +190,7 @@ func (t *Table) DropOld() {
 // Review decides whether the present round's proposal is well formed, and takes in its evidence.
 func (t *Table) Review() {
 	v := t.cfg.View()
-	p := t.kept[chain.Position{Fork: v.Fork, Height: v.Head.Height + 1, Round: v.Round, Step: chain.Propose}]
+	p := t.At(chain.Position{Fork: v.Fork, Height: v.Head.Height + 1, Round: v.Round, Step: chain.Propose})
 	if p == nil || p.Review != consensus.Undecided || p.reviewing {
 		return
 	}

@@ -15,6 +15,8 @@ type Round struct {
 	Taken bool
 	// Voted says that this node has voted at its height.
 	Voted bool
+	// Ahead says that batches are being cut ahead, so that the next height's is cut during this round.
+	Ahead bool
 	// After is the last batch that a carry must take over before any fresh one, or 0.
 	After uint64
 }
@@ -69,7 +71,10 @@ func (c *coming) within(round Round, lead time.Duration) (near []*comingTurn) {
 		near = append(near, c.turn(present))
 	}
 	if nextIsNear || (c.lagging && round.Taken) {
-		near = append(near, c.turn(chain.Position{Fork: present.Fork, Height: present.Height + 1, Step: chain.Propose}))
+		near = append(near, c.turn(firstAfter(present)))
+	}
+	if round.Ahead && round.Taken && nextIsNear {
+		near = append(near, c.turn(firstAfter(firstAfter(present))))
 	}
 	return near
 }

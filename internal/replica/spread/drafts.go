@@ -17,6 +17,8 @@ type Work struct {
 	Parent chain.BatchRef
 	Time   chain.Time
 	Last   bool
+	// Proposer is the streamer if this part stands for its proposal, and otherwise zero.
+	Proposer chain.Key
 	// Draft is nil for a first part.
 	Draft    *store.Draft
 	Servings []*store.Serving
@@ -68,6 +70,15 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 	return todo
 }
 
+// CheckAhead returns a job that checks some signatures of the next height's batch, or nil.
+func (r *Receiver) CheckAhead() Job {
+	s := r.streamAt(firstAfter(r.Turns.Present()))
+	if s == nil || s.busy || s.ended || s.parts[0] == nil || s.parts[0].unchecked.Len() == 0 {
+		return nil
+	}
+	return r.checkLot(s, s.parts[0])
+}
+
 // checkLot checks some more of a part's spelled payments. Nothing of the part is executed before the last lot has passed.
 func (r *Receiver) checkLot(s *stream, p *part) Job {
 	lot, rest := p.unchecked.Cut(Lot)
@@ -89,6 +100,9 @@ func (r *Receiver) work(s *stream, p *part) Work {
 		s.rations = append(s.rations, &ledger.Ration{Overdrafts: int(grant.Overdrafts), Openings: int(grant.Openings)})
 	}
 	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns, withheld: p.step.Withheld}
+	if p.step.Last && p.step.Proposes {
+		w.Proposer = s.streamer
+	}
 	w.Servings = append(w.Servings, &store.Serving{Lot: p.spelled, Ration: s.rationOf(0)})
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})

@@ -44,6 +44,9 @@ type Planner struct {
 // A Plan is how some bytes will reach every node: as shards on tracks or dealt to relays, or with
 // neither as one shard or one whole batch sent to all. The zero Plan sends just its cover.
 type Plan struct {
+	// Proposed says that its last part has told the voters what the block will be.
+	Proposed bool
+
 	tracked bool
 	relays  []chain.Key
 	layout  shard.Layout

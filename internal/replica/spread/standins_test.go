@@ -62,7 +62,7 @@ func TestNeitherAFailedRoundNorASecondCopyUsesUpTheRoomForVoids(t *testing.T) {
 		r.confirm()
 		r.checkRuns()
 		for part := range 2 {
-			r.Streamer.cut(Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: c.limit}, r.planner, part == 1)()()
+			r.Streamer.cut(r.Streamer.present(), Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: c.limit}, r.planner, part == 1)()()
 			w := r.follow(nil)
 			got = append(got, r.execute(w)...)
 			w.Done(nil, nil, nil)

@@ -31,7 +31,9 @@ type Streamer struct {
 	receiver *Receiver
 	known    *knownAccounts
 	busy     bool
-	turn     streamTurn
+	turn     *streamTurn
+	// ahead is the next height's first turn, once that has been begun.
+	ahead *streamTurn
 }
 
 type streamTurn struct {
@@ -46,6 +48,13 @@ type streamTurn struct {
 	closed  bool
 	layouts []shard.Layout
 	lookout lookout
+	// proposes is as in its last step.
+	proposes bool
+	// cutAfter is the batch that was still being voted on when the turn was cut, or zero. givenUp says that nothing came of that.
+	cutAfter chain.BatchRef
+	givenUp  bool
+	// spent says that its parts follow a batch which did not commit, so that its own must go whole.
+	spent bool
 }
 
 // A Batch is what a proposer is about to build.
@@ -58,18 +67,25 @@ type Batch struct {
 	FailedRounds int
 	// ReadyBy, if set, is when it must be ready. A last part adds none of a backlog if that would make it later.
 	ReadyBy chain.Time
+	// Proposes is as in pack.Step.
+	Proposes bool
+	// Entered returns the IDs in a parent that the ledger's head has yet to reach. It is for CutAhead, and runs off the loop.
+	Entered func() ([]chain.Hash, error)
 }
 
 func (s *Streamer) present() *streamTurn {
-	if at := s.Turns.Present(); s.turn.at != at {
-		s.turn = streamTurn{naming: naming{at: at}}
+	if at := s.Turns.Present(); s.turn == nil || s.turn.at != at {
+		s.turn = s.begin(at)
 	}
-	return &s.turn
+	return s.turn
 }
 
 // Streams reports that the present batch is to go in parts. A small one with nothing from runs is sent whole.
 func (s *Streamer) Streams() bool {
 	t := s.present()
+	if t.spent {
+		return false
+	}
 	return t.offers != nil || (!s.Pool.Paused() && (len(s.runs.live) > 0 || s.tray.unread(t.at)+s.tray.waiting >= s.leastPart()))
 }
 
@@ -82,7 +98,7 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 		return nil
 	}
 	if t.cancelsDue(false) {
-		return s.cut(batch, planner, false)
+		return s.cut(t, batch, planner, false)
 	}
 	if s.OutrunsLedger() {
 		return nil
@@ -93,7 +109,7 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	if !urgent && (s.fresh() < s.leastPart() || nearlyDue || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
 		return nil
 	}
-	return s.cut(batch, planner, false)
+	return s.cut(t, batch, planner, false)
 }
 
 // hasRoom reports that there may be another part before the last.
@@ -138,16 +154,15 @@ func (s *Streamer) isOutOfTime(batch Batch) bool {
 
 // LastPart returns the job that ends the batch, which is dated batch.Time.
 func (s *Streamer) LastPart(batch Batch, planner func() Planner) SendJob {
-	s.present().closed = true
-	return s.cut(batch, planner, true)
+	return s.cut(s.present(), batch, planner, true)
 }
 
-func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
-	t := s.present()
-	step := &pack.Step{Parent: batch.Parent, Time: batch.Time, Last: last}
+func (s *Streamer) cut(t *streamTurn, batch Batch, planner func() Planner, last bool) SendJob {
+	t.closed, t.proposes = t.closed || last, last && batch.Proposes
+	step := &pack.Step{Parent: batch.Parent, Time: batch.Time, Last: last, Proposes: t.proposes}
 	if t.offers == nil {
 		ration := s.OfferedRation(batch)
-		t.offers = s.Pool.NewLineup(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
+		t.offers = s.newLineup(batch, ration)
 		t.grant(ration)
 		if s.runs.Lagging() && s.Backlogged() {
 			t.spelling = spellInOnePart
@@ -157,7 +172,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	defers := t.spelling != spellAtOnce && !cancelsDue
 	var named []namedRun
 	if (last && !s.isOutOfTime(batch)) || (!last && !cancelsDue) {
-		named = s.nameRuns(step, batch)
+		named = s.nameRuns(t, step, batch)
 	}
 	if cancelsDue {
 		t.spelling = leaveToNextTurn
@@ -166,7 +181,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	}
 	s.busy, t.sentAt = true, s.Clock.Now()
 	step.Grants = slices.Clone(t.grants[t.granted:])
-	announced := s.nextAnnouncement()
+	announced := s.nextAnnouncement(t)
 	toCheck := s.lastCheck()
 	if cancelsDue && !last {
 		toCheck = s.tray.waiting
@@ -190,7 +205,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			step.StandIns += lineup.AddStandIns(held.lot, standIns[i], s.maxBatch())
 			step.Withheld = append(step.Withheld, oustedSlots(held.lot, withheld[i])...)
 		}
-		spelled := ledger.NewLot(s.ChainID, lineup.Take(), nil)
+		spelled := withoutEntered(ledger.NewLot(s.ChainID, lineup.Take(), nil), batch)
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
 		}
@@ -199,7 +214,9 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			s.busy = false
 			done()
 			barForgers()
-			if err != nil || s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
+			isPresent, isEmpty := t == s.present(), spelled.Len() == 0 && len(named) == 0
+			if err != nil || (!isPresent && t != s.ahead) || (isEmpty && !(last && isPresent)) {
+				s.giveUpAhead(t)
 				return Outgoing{}
 			}
 			t.spelled, t.granted, t.layouts = t.spelled+spelled.Room()-voids-step.StandIns, len(t.grants), append(t.layouts, plan.layout)
@@ -210,8 +227,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	}
 }
 
-func (s *Streamer) nameRuns(step *pack.Step, batch Batch) (named []namedRun) {
-	t := s.present()
+func (s *Streamer) nameRuns(t *streamTurn, step *pack.Step, batch Batch) (named []namedRun) {
 	if s.reach.isBriefed() {
 		named = t.name(s.runs, step, batch)
 	}
@@ -228,8 +244,7 @@ func lotsOf(named []namedRun) (lots []ledger.Lot) {
 	return lots
 }
 
-func (s *Streamer) nextAnnouncement() *wire.Part {
-	t := s.present()
+func (s *Streamer) nextAnnouncement(t *streamTurn) *wire.Part {
 	return &wire.Part{Streamer: s.Self, Fork: t.at.Fork, Height: t.at.Height, Round: t.at.Round, Index: uint32(len(t.layouts))}
 }
 
@@ -287,7 +302,7 @@ func (s *Streamer) Close() Plan {
 	t := s.present()
 	t.closed = true
 	s.tray.endTurn(t.at)
-	return Plan{parts: slices.Clip(t.layouts)}
+	return Plan{parts: slices.Clip(t.layouts), Proposed: t.proposes}
 }
 
 // Busy reports that a job is running whose payments the batch should not miss.

@@ -101,6 +101,15 @@ func (t *Tray) endTurn(turn chain.Position) {
 	})
 }
 
+// putBack makes what a turn has taken new to it again.
+func (t *Tray) putBack(turn chain.Position) {
+	for _, o := range t.checked {
+		if o.readIn == turn {
+			o.readIn = chain.Position{}
+		}
+	}
+}
+
 // unread counts the checked payments that a turn has not taken.
 func (t *Tray) unread(turn chain.Position) (count int) {
 	for _, o := range t.checked {

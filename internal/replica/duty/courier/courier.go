@@ -72,7 +72,9 @@ func (c *Courier) Step() {
 	c.SendEach(s.Herald.Next(round))
 	if !c.Tree.Role().Follows() {
 		if !held || !s.Owner.AwaitsOwners() { // or each idle block's proposer would check the backlog for nothing
-			c.RunAndSend(s.Offerer.Next(round))
+			offering := round
+			offering.Ahead = c.Height.Ceding.Quick()
+			c.RunAndSend(s.Offerer.Next(offering))
 		}
 		c.RunAndSend(s.Owner.NextBeat(round, c.Planner))
 	}

@@ -23,6 +23,9 @@ func (c *Courier) draftBatches() {
 	for _, work := range todo.Works {
 		c.executePart(work)
 	}
+	if len(c.Height.Mine) > 0 && c.Height.Ceding.Quick() {
+		c.RunBeside(c.Spread.Receiver.CheckAhead())
+	}
 }
 
 func (c *Courier) executePart(work spread.Work) {
@@ -59,8 +62,13 @@ func (c *Courier) executePart(work spread.Work) {
 			return
 		}
 		c.Stored(built)
-		if own && c.Height.Present() == work.At {
+		switch {
+		case c.Height.Present() != work.At:
+		case own:
 			c.Built(work.At, built, c.Spread.Streamer.Close())
+		case work.Proposer != c.Self && c.Height.Ceding.Quick() && work.At.Round == 0 && work.Proposer == c.Height.ProposerOf(0):
+			// Among slow blocks voters wait for the signed proposal, since they could not pass this one on to those who lack it.
+			c.Height.Proposals.Presume(c.Height.ChildWith(built.Header.Ref()), &built.Header, work.Proposer)
 		}
 	})
 }

@@ -85,6 +85,9 @@ func (p *Proposer) ProposeBuilt(at chain.Position, built *chain.Batch, plan spre
 		return
 	}
 	proposal := p.proposalOf(at, built, &wire.Proposal{})
+	if plan.Proposed {
+		proposal.Header = p.Height.ChildWith(built.Header.Ref()) // a registration that has come since can wait for the next block
+	}
 	plan.Describe(proposal)
 	p.sign(proposal, plan)
 }

@@ -45,7 +45,7 @@ func (p *Proposer) proposeFresh(early bool) {
 	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(p.due()), "streamed", streams)
 	if streams {
 		batch := p.comingBatch(p.Now())
-		batch.ReadyBy = p.turnBegan().Add(proposeBy + mostOverrun)
+		batch.ReadyBy, batch.Proposes = p.turnBegan().Add(proposeBy+mostOverrun), p.mayProposeByPart()
 		p.Courier.RunAndSend(p.Spread.Streamer.LastPart(batch, p.Courier.Planner))
 	} else {
 		p.buildFresh()
@@ -53,8 +53,10 @@ func (p *Proposer) proposeFresh(early bool) {
 }
 
 // streams reports that this node's batch goes in parts of runs and offers, which can't leave out the rival of a revoked payment.
-func (p *Proposer) streams() bool {
-	return !p.plain && !p.Orphans.Replay.Pauses() && !p.Orphans.Replay.Recalls() && !p.Orphans.Replay.ReservedLately() && p.Orphans.CarryEnd() == p.Chain.Head().Tip && p.Spread.Streamer.Streams()
+func (p *Proposer) streams() bool { return p.mayStream() && p.Spread.Streamer.Streams() }
+
+func (p *Proposer) mayStream() bool {
+	return !p.plain && !p.Orphans.Replay.Pauses() && !p.Orphans.Replay.Recalls() && !p.Orphans.Replay.ReservedLately() && p.Orphans.CarryEnd() == p.Chain.Head().Tip
 }
 
 func (p *Proposer) comingBatch(at chain.Time) spread.Batch {

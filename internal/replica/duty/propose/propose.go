@@ -84,7 +84,7 @@ func (p *Proposer) Step() {
 		p.sign(&wire.Proposal{Header: valid.Header, Round: round, Evidence: valid}, spread.Plan{})
 		return
 	}
-	if p.tryingReplay {
+	if p.tryingReplay || p.Spread.Streamer.WentAhead() {
 		return
 	}
 	p.wakeForPayments()

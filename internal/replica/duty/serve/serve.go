@@ -75,7 +75,7 @@ func (s *Server) Answer(p *network.Peer, want wire.Want) {
 			return
 		}
 		m := wire.Round{Valid: s.Height.Evidence.Valid()}
-		if prop := s.Height.ProposalAt(chain.Round(want.Count)); prop != nil {
+		if prop := s.Height.ProposalAt(chain.Round(want.Count)); prop != nil && !prop.Presumed {
 			m.Proposal = prop.Signed
 		}
 		answer(m)

@@ -107,6 +107,9 @@ func (v *Voter) Step() {
 	if voting && v.Height.ProposerOf(h.Round()) == v.Self && h.Evidence.KnowsLocks() {
 		v.Propose.Step()
 	}
+	if voting {
+		v.Propose.CutAhead()
+	}
 	h.Evidence.Pull(v.Height.ProposalAt(h.Round()) == nil)
 }
 

@@ -1,0 +1,78 @@
+package spread
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+)
+
+// A batch that is cut ahead crosses to the voters while they precommit its parent. Nobody executes it before that has committed,
+// so no ledger is ever ahead of the chain. See journal/cutting-ahead.md.
+
+// firstAfter returns the first turn of the next height.
+func firstAfter(at chain.Position) chain.Position {
+	return chain.Position{Fork: at.Fork, Height: at.Height + 1, Step: chain.Propose}
+}
+
+// MayCutAhead reports that the next height's batch would be a few offers. Runs can't be named until the parent has settled them.
+func (s *Streamer) MayCutAhead() bool {
+	next := firstAfter(s.Turns.Present())
+	return !s.busy && (s.ahead == nil || s.ahead.at != next) && len(s.runs.live) == 0 && !s.runs.traffic.isBusy() &&
+		!s.Pool.Paused() && !s.behind() && !s.tray.checking && s.tray.waiting+s.tray.unread(next) > 0
+}
+
+// CutAhead returns the job that makes the next height's batch as one part, unless it would be empty. The ledger's head must be at the parent's parent.
+func (s *Streamer) CutAhead(batch Batch, planner func() Planner) SendJob {
+	s.ahead = &streamTurn{naming: naming{at: firstAfter(s.Turns.Present())}, cutAfter: batch.Parent}
+	return s.cut(s.ahead, batch, planner, true)
+}
+
+// WentAhead reports that the present turn's batch was cut in the height before.
+func (s *Streamer) WentAhead() bool { return s.present().cutAfter != chain.BatchRef{} }
+
+// begin returns the turn at a position, which may have been cut ahead.
+func (s *Streamer) begin(at chain.Position) *streamTurn {
+	fresh, ahead := &streamTurn{naming: naming{at: at}}, s.ahead
+	if ahead == nil || ahead.at == firstAfter(at) {
+		return fresh
+	}
+	s.ahead = nil
+	if ahead.at == at && !ahead.givenUp && ahead.cutAfter == s.Chain.Head().Tip {
+		return ahead
+	}
+	s.giveUpAhead(ahead)
+	fresh.spent = ahead.at == at && len(ahead.layouts) > 0
+	return fresh
+}
+
+// giveUpAhead leaves the offers to a batch that is cut at the usual time, if the turn was cut ahead.
+func (s *Streamer) giveUpAhead(t *streamTurn) {
+	if t.cutAfter != (chain.BatchRef{}) {
+		t.givenUp = true
+		s.tray.putBack(t.at)
+	}
+}
+
+// newLineup allows for the parent's payments, if those are still among the offers.
+func (s *Streamer) newLineup(batch Batch, ration ledger.Ration) *pool.Lineup {
+	if batch.Entered != nil {
+		ration.Overdrafts, ration.Openings = 2*ration.Overdrafts, 2*ration.Openings
+	}
+	return s.Pool.NewLineup(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
+}
+
+// withoutEntered only saves bytes and checks, since voters skip what has entered. The lineup needed those payments, for their senders' later ones.
+func withoutEntered(lot ledger.Lot, batch Batch) ledger.Lot {
+	if batch.Entered == nil {
+		return lot
+	}
+	ids, err := batch.Entered()
+	if err != nil {
+		return lot
+	}
+	entered := make(map[chain.Hash]bool, len(ids))
+	for _, id := range ids {
+		entered[id] = true
+	}
+	return lot.Only(func(i int) bool { return !entered[lot.IDs[i]] })
+}
