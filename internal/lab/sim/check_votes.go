@@ -69,6 +69,9 @@ func (m *model) sent(n *node, message *wire.Message) {
 	if message.Batch != nil {
 		m.bodies[message.Batch.Header.ID()] = message.Batch
 	}
+	if part := message.Part; part != nil {
+		m.streamed[turnOf{part.Position(), part.Streamer}] = true
+	}
 	if p := message.Proposal; p != nil {
 		m.sawHeader(p.Header)
 		if message.Relay && n.honest() {
@@ -89,6 +92,23 @@ func (m *model) sent(n *node, message *wire.Message) {
 		for _, vote := range message.Votes {
 			m.signed(n, vote)
 		}
+	}
+}
+
+type turnOf struct {
+	at       chain.Position
+	proposer chain.Key
+}
+
+// notePresumed counts a block as proposed if a node has made it from parts.
+func (m *model) notePresumed(p *process) {
+	h := &p.replica.Height
+	if h.State == nil {
+		return
+	}
+	if prop := h.ProposalAt(0); prop != nil && prop.Presumed && m.streamed[turnOf{prop.Vote.Position, prop.Proposer}] {
+		m.sawHeader(prop.Signed.Header)
+		m.w.counts["block made from its parts"]++
 	}
 }
 

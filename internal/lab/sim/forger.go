@@ -178,6 +178,7 @@ func (f forger) forgePart(m *wire.Message) bool {
 		*m = *f.part(*m.Part, f.flip(m.Shard.Data))
 		return true
 	}
+	step.Proposes = step.Last
 	*m = *f.part(*m.Part, step.Encode())
 	return true
 }

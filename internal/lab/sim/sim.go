@@ -40,6 +40,8 @@ type Options struct {
 	Tree bool `toml:"tree,omitempty"`
 	// Signers keep the honest nodes' keys, on machines with faults of their own.
 	Signers bool `toml:"signers,omitempty"`
+	// Quick has blocks follow each other at once in a set that behaves as a large one, so that turns are ceded and batches cut ahead.
+	Quick bool `toml:"quick,omitempty"`
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool `toml:"outcomes,omitempty"`
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -103,6 +105,9 @@ func (o Options) drawPlan() plan {
 	}
 	if o.Signers {
 		p = withSigners(p)
+	}
+	if o.Quick {
+		p = withQuickBlocks(p)
 	}
 	return p
 }

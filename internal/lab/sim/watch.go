@@ -100,7 +100,7 @@ func (o *watch) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 			p.w.fail(checkFinality, "%s went back to %s, with %s final", p, describeBlock(checkpoint), describeBlock(o.final))
 		}
 		p.noteSavedFork()
-		m.checkToldReset(p.node, fork)
+			m.checkToldReset(p.node, fork)
 	}
 	if o.head.Height > checkpoint.Height {
 		o.head = checkpoint
@@ -126,6 +126,7 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
 	p.noteSavedFork()
+	w.model.notePresumed(p)
 	state := p.replica.Ready.State()
 	p.history.SetState(history.State(state))
 	if p.honest() {

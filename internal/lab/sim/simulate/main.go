@@ -32,6 +32,7 @@ func main() {
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
 	outages := flag.Bool("outages", false, "take nodes away for so long that the anchor suspends them (implies -group)")
 	signers := flag.Bool("signers", false, "keep the keys in signers, with faults of their own")
+	quick := flag.Bool("quick", false, "have quick blocks in a set that behaves as a large one, with deputies and batches that are cut ahead")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	planFile := flag.String("plan", "", "replay the saved plan in this `file`; -count is then the number of its variations")
 	variation := numberflag.Define[uint64](flag.CommandLine, "variation", 0, "the first variation of -plan; all but 0 draw new delays and payments")
@@ -52,7 +53,7 @@ func main() {
 	}
 	sim.TuneMemory(800, int64(min(2+*workers, 16))<<30)
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Outages: *outages, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Outages: *outages, Tree: *tree, Signers: *signers, Quick: *quick, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1
