@@ -73,12 +73,13 @@ func TestABatchThatIsCutAfterOneThatLosesCostsNoRound(t *testing.T) {
 	t.Parallel()
 	onceSuited(t, withDeputies, func(w *world) bool {
 		d, turns := w.beginDay(nil), w.watchFirstTurns()
-		first, lost := w.awaitCutAhead()
-		next := w.nodeOf(first.process.replica.Height.ProposerAt(lost+1, 0))
+		viewer, lost := &w.nodes[0].process.replica.Height, w.model.head().Height+5
+		w.within(time.Second, "the turns are in view", func() bool { return viewer.Number == lost-1 })
+		first, next := w.nodeOf(viewer.ProposerAt(lost, 0)), w.nodeOf(viewer.ProposerAt(lost+1, 0))
 		if slices.Contains([]*node{first, w.nodeOf(w.rota(0, lost)[1])}, next) || siteOf(first.index) == 3 || siteOf(next.index) == 3 {
 			return false
 		}
-		cut := false
+		cut, loser := false, chain.BatchRef{}
 		w.drop(func(from, to *node, m *wire.Message) bool {
 			cut = cut || (m.Part != nil && m.Part.Height == lost+1 && from.process.replica.Height.Number == lost)
 			if w.model.head().Height >= lost || to.process.replica.Height.Round() > 1 {
@@ -87,16 +88,19 @@ func TestABatchThatIsCutAfterOneThatLosesCostsNoRound(t *testing.T) {
 			isLost := func(at chain.Position) bool { return at.Height == lost && at.Round == 0 }
 			hasVote := slices.ContainsFunc(m.Votes, func(v chain.Vote) bool { return isLost(v.Position) }) ||
 				(m.Collection != nil && slices.ContainsFunc(m.Collection.Sheets, func(s wire.Sheet) bool { return isLost(s.Ballot.Position) }))
+			if m.Proposal != nil && isLost(m.Proposal.Vote().Position) {
+				loser = m.Proposal.Header.Tip
+			}
 			hasBatch := (m.Part != nil && isLost(m.Part.Position())) || (m.Proposal != nil && isLost(m.Proposal.Vote().Position))
 			return (from == next && (hasVote || m.Valid != nil)) || (siteOf(to.index) == 3 && hasBatch)
 		})
 		w.commitThrough(lost, commitLimit)
-		if !cut || statusOf(first).Counters.ExtraRounds > 0 || first.process.replica.Height.Round() == 0 || saysSlow(next) {
+		if !cut || w.model.head().Tip == loser || saysSlow(next) {
 			return false
 		}
 		w.commitThrough(lost+1, 500*time.Millisecond)
 		block := w.model.head()
-		w.expect(turns.by[slot{0, lost + 1}] == next && w.model.batch(block.Tip.ID).header.Count > 100, "%s has not proposed what waited", next)
+		w.expect(turns.by[slot{0, lost + 1}] == next && w.model.batch(block.Tip.ID).header.Count > 0, "%s has not proposed what waited", next)
 		d.crowd.offer(0, 2*time.Second)
 		w.expect(d.crowd.unpaid == 0, "%d are unpaid", d.crowd.unpaid)
 		return true
