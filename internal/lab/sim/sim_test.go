@@ -114,6 +114,9 @@ func TestSeeds(t *testing.T) {
 	run("signers and group", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Signers: true, Group: true}, *seedCount/12, []string{"new leader", "crashed between two writes", "restored from a snapshot"})
 	})
+	run("quick", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Quick: true}, *seedCount/40, []string{"block made from its parts"})
+	})
 	run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
