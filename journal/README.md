@@ -72,7 +72,8 @@ These twelve decisions shaped Kestrel most.
 - [large-sets](large-sets.md): what broke at 150 and 500 validators.
 - [starting-a-large-set](starting-a-large-set.md): what swamped 500 validators as they linked.
 - [gathering-votes](gathering-votes.md): the first collectors, for 1,000 validators.
-- [deputies](deputies.md): far and stalling validators cede their turns, and what else a calm day could gain.
+- [deputies](deputies.md): far and stalling validators cede their turns.
+- [cutting-ahead](cutting-ahead.md): the next batch crosses during the votes, and voters make the block themselves.
 - [tracks](tracks.md): collectors that follow distance, for votes, batches and runs.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.

@@ -82,11 +82,11 @@ func TestABatchCrossesToEachSiteOnce(t *testing.T) {
 		copies, noSetback, turns := map[crossing]int{}, w.expectNoSetback(), w.watchFirstTurns()
 		w.drop(func(from, to *node, m *wire.Message) bool {
 			w.expect(!m.Relay && m.Batch == nil, "a batch goes another way")
-			if m.Shard != nil && from == turns.of(m.Proposal) && siteOf(from.index) != siteOf(to.index) {
+			if m.Shard != nil && from == turns.sourceOf(m) && siteOf(from.index) != siteOf(to.index) {
 				copies[crossing{m.Shard, siteOf(to.index)}]++
 			}
 			// With no detours, a second crossing could bring no shard.
-			return m.Shard != nil && siteOf(from.index) != siteOf(to.index) && from != turns.of(m.Proposal)
+			return m.Shard != nil && siteOf(from.index) != siteOf(to.index) && from != turns.sourceOf(m)
 		})
 		w.runFor(time.Second)
 		noSetback()
@@ -101,7 +101,7 @@ func TestCollectorsThatWithholdShardsAreReplaced(t *testing.T) {
 		listener, turns := w.nodes[0], w.watchFirstTurns()
 		liars := w.collectorsOf(listener)[:2]
 		w.drop(func(from, _ *node, m *wire.Message) bool {
-			return m.Shard != nil && slices.Contains(liars, from) && from != turns.of(m.Proposal)
+			return m.Shard != nil && slices.Contains(liars, from) && from != turns.sourceOf(m)
 		})
 		w.runFor(12 * time.Second)
 		left := w.collectorsOf(listener)

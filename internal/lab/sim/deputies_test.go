@@ -34,7 +34,13 @@ func (w *world) watchFirstTurns() firstTurns {
 	return turns
 }
 
-func (t firstTurns) of(p *wire.Proposal) *node { return t.by[slot{p.Header.Fork, p.Header.Height}] }
+// sourceOf takes a part or a proposal.
+func (t firstTurns) sourceOf(m *wire.Message) *node {
+	if m.Part != nil {
+		return t.w.nodeOf(m.Part.Streamer)
+	}
+	return t.by[slot{m.Proposal.Header.Fork, m.Proposal.Header.Height}]
+}
 
 // next commits a block, and returns who was drawn for it and who proposed first, if any did.
 func (t firstTurns) next() (drawn, proposer *node) {

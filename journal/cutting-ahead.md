@@ -1,0 +1,27 @@
+# Cutting the next batch ahead
+
+**Problem.** With [deputies](deputies.md), a block among 150 validators still takes 189 ms. Its two votes take 105 of them. The rest passes between the commit before and a quorum's prevotes, while the batch is cut, sent, checked and executed. A payment waits for up to one block before its own, so that time counts twice.
+
+## The options
+
+The figures are worked out from the logs of 150 machines, for a proposer that keeps its turns.
+
+| Option | Between cuts, ms | From a cut to its commit | What it needs |
+|---|---|---|---|
+| Before | 189 | 189 | |
+| Most payments in an early part, and the rest after the commit | 177 | 177 | Little |
+| All in an early part, and the proposal signed after the commit | 170 | 220 | Little |
+| That, with the ledger's head moved ahead of the commit | 145 | 180 | The pool and the API read that head, and would answer from a block that may never commit. |
+| The proposal signed ahead too | 110 | 185 | That, and a second slot in the signing record |
+| **All in an early part, from which voters make the block themselves** | 125 | 183 | Chosen |
+
+A voter already executed each part, and waited for the proposal only to find the same header in it. The proposal adds nothing else but the cursor. So a flag in the last part says that the cursor stays, and the proposer's own execution and its two syncs leave the path. Those were where a robbed proposer lost most of its time. That half also serves a busy chain, where voters had waited up to 370 ms for the proposer's execution.
+
+The proposer lines its offers up on the state before the parent, since its ledger stays there. The parent's payments are among the offers, so their senders' next nonces follow, and it then leaves out those that the parent has. Voters skip whatever else may not enter, as they always did.
+
+## What it costs
+
+- A part is signed with no record, so a liar can give voters different parts and leave no proof of double signing. It could spoil its own turn before too.
+- A voter can't pass an unsigned block on to one that lacks it. So voters do this only while their last three heights were quick, and a hostile proposer gets it once in a streak.
+- Each payment is offered to one more proposer.
+- There are half as many blocks again, and each costs every node its votes.
