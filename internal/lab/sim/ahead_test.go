@@ -87,7 +87,7 @@ func TestABatchThatIsCutAfterOneThatLosesCostsNoRound(t *testing.T) {
 			}
 			isLost := func(at chain.Position) bool { return at.Height == lost && at.Round == 0 }
 			hasVote := slices.ContainsFunc(m.Votes, func(v chain.Vote) bool { return isLost(v.Position) }) ||
-				(m.Collection != nil && slices.ContainsFunc(m.Collection.Sheets, func(s wire.Sheet) bool { return isLost(s.Ballot.Position) }))
+				(m.Collection != nil && slices.ContainsFunc(m.Collection.Sheets, func(s wire.Sheet) bool { return isLost(s.Position) }))
 			if m.Proposal != nil && isLost(m.Proposal.Vote().Position) {
 				loser = m.Proposal.Header.Tip
 			}

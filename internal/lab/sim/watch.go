@@ -100,7 +100,7 @@ func (o *watch) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 			p.w.fail(checkFinality, "%s went back to %s, with %s final", p, describeBlock(checkpoint), describeBlock(o.final))
 		}
 		p.noteSavedFork()
-			m.checkToldReset(p.node, fork)
+		m.checkToldReset(p.node, fork)
 	}
 	if o.head.Height > checkpoint.Height {
 		o.head = checkpoint

@@ -215,7 +215,7 @@ func (s *Streamer) cut(t *streamTurn, batch Batch, planner func() Planner, last 
 			done()
 			barForgers()
 			isPresent, isEmpty := t == s.present(), spelled.Len() == 0 && len(named) == 0
-			if err != nil || (!isPresent && t != s.ahead) || (isEmpty && !(last && isPresent)) {
+			if err != nil || (!isPresent && t != s.ahead) || (isEmpty && (!last || !isPresent)) {
 				s.giveUpAhead(t)
 				return Outgoing{}
 			}
