@@ -110,3 +110,7 @@ On one machine 150 validators share 32 cores, and loopback has neither distance 
 Among 12, offers and owners give the same wait at 25,000, and differ only in packets, which cost nothing on loopback. Timers that were short enough among 12 have collapsed among 150. The runs use the machines of question 10.
 
 **Answer.** By owners, at 25,000; 100,000 was not run again. The lost site cost 3 s. See [where the time goes](where-the-time-goes.md#with-fast-blocks).
+
+## 12. What do deputies and batches that are cut ahead gain among 150, and what do a lost and a mute site now cost?
+
+Both designs answer machines that their hosts stall, and act only among over 32 validators with real distances, where one machine has too few cores. The lost site is repeated because the load's streams and a returning node's turns were mended. The runs use the reference cluster.
