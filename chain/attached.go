@@ -23,6 +23,10 @@ type Attachment struct {
 	Room int
 	// Fees is how many times the fee of a payment it takes from its payer's balance.
 	Fees uint16
+	// Revokes says that the payer's controller signed it, and that it only takes rights away: it ends grants, or replaces that controller.
+	Revokes bool
+	// Backer is the account of the sponsor or the grant that pays its fee, or nil if its payer's balance alone does.
+	Backer *Key
 	// Part is 0 unless its order has several steps. It then tells them apart, from those with other terms too.
 	Part uint32
 	// Parsed is for the ledger alone.

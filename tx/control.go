@@ -9,6 +9,11 @@ var ControllersSpace = chain.Key(HashID("kestrel/controller/v1"))
 // A Control gives an account another controller. Its address and its grants stay.
 type Control struct{ Keyholders Keyholders }
 
+// Revokes reports that the account's controller only ends grants or replaces itself. No thief may hold that up.
+func (t *Signed) Revokes() bool {
+	return !t.envelope.Payer.HasGrant() && t.step.Len() == len(t.step.Ends)+count(t.step.Control != nil)
+}
+
 func (c *Control) check() error {
 	if c == nil {
 		return nil

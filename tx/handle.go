@@ -26,7 +26,12 @@ func (t *Signed) Handle() chain.Payment {
 	if !e.Payer.HasGrant() && e.Steps == 1 {
 		p.Amount = e.Total
 	}
-	if !e.Payer.HasGrant() && e.Sponsor == nil {
+	switch p.Attached.Revokes = t.Revokes(); {
+	case e.Sponsor != nil:
+		p.Attached.Backer = &e.Sponsor.Account
+	case e.Payer.HasGrant():
+		p.Attached.Backer = &e.Payer.Account
+	default:
 		p.Attached.Fees = uint16(t.Weight())
 	}
 	return p

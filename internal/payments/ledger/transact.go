@@ -32,9 +32,9 @@ func (e *Execution) judgeSighted(w *sighting, i int) (*judgement, tx.Refusal) {
 // Effect returns that of the last transaction that has entered.
 func (e *Execution) Effect() tx.Effect { return e.effect }
 
-// withinRation may overdraw it, or a large step could never enter. A new controller needs none, since a thief could use it up.
+// withinRation may overdraw it, or a large step could never enter. A revocation needs none, since a thief could use it up.
 func (j *judgement) withinRation(r *Ration) bool {
-	opens := j.openings > 0 && (j.step.Control == nil || j.openings > 1)
+	opens := j.openings > 0 && !j.t.Revokes()
 	if !r.Admits(true, opens) {
 		return false
 	}

@@ -26,6 +26,7 @@ func newOrders() orders {
 	return orders{
 		bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }),
 		payers: hashtable.New(func(of *payer) chain.Key { return of.sender.key }),
+		waste:  orderWaste{backers: map[chain.Key]flight{}},
 	}
 }
 
@@ -40,7 +41,8 @@ type payer struct {
 	lone   orderQueue
 	flight
 	// scout goes from owner to owner for all of its clients' orders that wait for a ration. The rest follow as the payer moves.
-	scout *entry
+	scout      *entry
+	revocation *entry
 }
 
 func (of *payer) scoutFor(needy *entry) *entry {
@@ -55,7 +57,7 @@ func (e *entry) ahead() uint64 {
 	switch {
 	case !isOrder(&e.Payment):
 		return e.Nonce - e.sender.account.Nonce
-	case isCancel(&e.Payment):
+	case isCancel(&e.Payment), isRevocation(e):
 		return 0
 	}
 	return uint64(max(0, int32(e.number-e.sender.payer.left)))
@@ -64,7 +66,7 @@ func (e *entry) ahead() uint64 {
 // hasRoomAsOrder is horizon's rule, with a payer's count in place of a nonce's distance. Voids and stops have a room of their own.
 func (a *arrival) hasRoomAsOrder(waiting, limit int) bool {
 	var waits uint64
-	if a.sender != nil {
+	if a.sender != nil && !a.sender.payer.takesAsRevocation(a.Payment) {
 		waits = uint64(a.sender.payer.came - a.sender.payer.left)
 	}
 	return isCancel(a.Payment) || withinHorizon(waits, waiting, limit)
@@ -125,6 +127,9 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 	if isCancel(a.Payment) {
 		s.payer.cancels++
 	}
+	if s.payer.takesAsRevocation(a.Payment) || revokes(a.Payment) && s.payer.revocation == a.top {
+		s.payer.revocation = e
+	}
 	p.count(e, 1)
 	if rival := a.top; rival != nil {
 		if rival.posted {
@@ -153,7 +158,13 @@ func (e *entry) standInFor(other *chain.Payment) {
 
 func (p *Pool) dropOrder(e *entry) {
 	s := e.sender
+	if e.stage == inRun {
+		p.orders.waste.fly(e, -1, false)
+	}
 	e.moveTo(notOwned)
+	if isRevocation(e) {
+		s.payer.revocation = nil
+	}
 	p.forget(e)
 	p.orders.bySlot.Remove(e.slotHash, e)
 	s.payer.left += uint32(e.Room())

@@ -13,7 +13,7 @@ type stage uint8
 
 // Each stage before inRun is one of its payer's queues, and those stand in line apart.
 const (
-	cancelling   stage = iota // a void or a stop, which goes before all else
+	cancelling   stage = iota // a void, a stop or a revocation, which goes before all else
 	readyToCut                // waits only for credit
 	needsMoney                // waits for the ration of overdrafts, or for its payer to be paid
 	needsOpening              // waits for the ration of new accounts
@@ -114,7 +114,7 @@ func (e *entry) moveTo(next stage) {
 	case next == inRun:
 		s.payer.inRuns, s.spent = s.payer.inRuns+e.Room(), s.spent+e.cost
 	case next > inRun:
-	case e.Kind() == chain.KindStop || (isCancel(&e.Payment) && next != cancelling):
+	case e.Kind() == chain.KindStop || isRevocation(e) || (isCancel(&e.Payment) && next != cancelling):
 		q := s.queueFor(next)
 		q.insert(nil, e, q.first)
 	default:
@@ -130,7 +130,7 @@ func stageFor(e *entry, needs chain.Reason) stage {
 		return needsMoney
 	case needs == chain.ReasonNewAccount:
 		return needsOpening
-	case isCancel(&e.Payment):
+	case isCancel(&e.Payment), isRevocation(e):
 		return cancelling
 	}
 	return readyToCut
@@ -141,7 +141,7 @@ func (p *Pool) settlePayer(s *sender) {
 	for its := range inRun {
 		switch q := s.payer.queues[its]; {
 		case q == nil:
-		case q.first == nil || (its == readyToCut && p.orders.waste.restrains(s.payer)):
+		case q.first == nil || (its == readyToCut && p.orders.waste.restrains(s.payer.flight)):
 			q.leaveLine()
 		case q.line != nil:
 		case its == cancelling:
@@ -222,8 +222,8 @@ func (p *Pool) readStandings(due []dueOrder) {
 func (c *cut) takeOrders(q *orderQueue, due []dueOrder) []dueOrder {
 	for ; len(due) > 0 && due[0].queue == q; due = due[1:] {
 		switch e := due[0].entry; {
-		case len(c.entries) == c.most || (e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer)):
-		case !c.mayEnter(c.now, e, due[0].standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare):
+		case len(c.entries) == c.most || (e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer.flight)):
+		case !c.mayEnter(c.now, e, due[0].standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare) || c.orders.waste.restrainsBacked(e):
 			e.moveTo(heldBack)
 		case len(c.entries) > 0 && len(c.entries)+e.Room() > c.most:
 			c.most = len(c.entries) // it is the first of the next run
@@ -245,6 +245,7 @@ func (c *cut) takeOrder(e *entry) {
 		c.cuts.risks.add(c.number)
 	}
 	e.moveTo(inRun)
+	c.orders.waste.fly(e, 1, false)
 	e.run, c.entries = c.number, append(c.entries, e)
 	c.most = max(c.most-(e.Room()-1), len(c.entries))
 }
@@ -259,6 +260,7 @@ func (p *Pool) recallOrder(now chain.Time, e *entry, standing ledger.Standing) {
 		p.orders.waste.lately += e.Room()
 	}
 	p.counts.Recalled++
+	p.orders.waste.fly(e, -1, false)
 	e.moveTo(stageFor(e, ""))
 	p.settle(e.sender)
 }

@@ -30,10 +30,11 @@ type orderWaste struct {
 	lately, spare int
 	waryUntil     chain.Time
 	wary          bool
+	backers       map[chain.Key]flight
 }
 
 // restrains makes what a payer can waste follow the fees that it pays, as risk does for nonce payments.
-func (w *orderWaste) restrains(of *payer) bool { return w.wary && of.inRuns >= leastAhead+2*of.landed }
+func (w *orderWaste) restrains(of flight) bool { return w.wary && of.inRuns >= leastAhead+2*of.landed }
 
 func (w *orderWaste) endBlock(now chain.Time) {
 	if w.lately > max(w.spare, 0) {
@@ -47,6 +48,7 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
 	p.mu.Lock()
 	sweep := &p.orders.sweep
 	sweep.block++
+	p.orders.waste.forgetLandings()
 	left := sweep.coming.len
 	p.mu.Unlock()
 	for inVain := 0; left > 0 && inVain < mostSwept; {
@@ -128,6 +130,7 @@ func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits, in case they can still enter
 	if e.stage == inRun && standing == ledger.Taken {
 		e.sender.payer.landed += e.Room()
+		p.orders.waste.fly(e, 0, true)
 		p.cuts.notePaid(e)
 	} else if e.stage == inRun {
 		p.orders.waste.lately += e.Room()

@@ -106,7 +106,7 @@ func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
 	if p.CostOf(payment) > balance {
 		return chain.ReasonOverdraft
 	}
-	if p.rationsOpenings.Load() && p.opens(payment) {
+	if p.rationsOpenings.Load() && !revokes(payment) && p.opens(payment) {
 		return chain.ReasonNewAccount
 	}
 	return ""
