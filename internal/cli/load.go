@@ -39,6 +39,7 @@ type loadCommand struct {
 	Seed         uint64        `group:"What" help:"Draws the traffic (default: random). All parts need the same."`
 	Orders       float64       `group:"What" placeholder:"PERCENT" help:"This share of the senders pays by orders, and the rest by nonces."`
 	Transactions float64       `group:"What" placeholder:"SHARE" help:"This share of the senders, from 0 to 1, pays by transactions. With any, workers also race to pay and cancel splits and payrolls."`
+	Grants       bool          `group:"What" help:"With --transactions, thieves also race revocations, and merchants capture holds."`
 	Whale        bool          `group:"What" help:"One sender makes a tenth of all payments."`
 	Crowd        bool          `group:"What" help:"Nine payments in ten go to the first five nodes."`
 	Resend       int           `group:"What" help:"At a reset, send so many rolled-back payments again."`
@@ -197,7 +198,7 @@ func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err err
 }
 
 func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
-	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Transactions: c.Transactions, Whale: c.Whale, OneOpener: c.OneOpener, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
+	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Transactions: c.Transactions, Grants: c.Grants, Whale: c.Whale, OneOpener: c.OneOpener, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
 		Wallets: cmp.Or(c.Wallets, cluster.Wallets), Family: cmp.Or(c.Family, cluster.Family, keys.DevnetFamily)}
 	plan.Balance = cmp.Or(c.Balance, cluster.Balance, testnet.Balance(plan.Wallets))
 	part, parts, _ := strings.Cut(strings.ReplaceAll(c.Part, " ", ""), "/")

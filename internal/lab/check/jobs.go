@@ -21,6 +21,10 @@ type Jobs struct {
 	// Reverted counts the transactions that had a receipt from a block which a reset discarded.
 	Reverted int `json:"reverted"`
 	Proved   int `json:"proved"`
+	// Races counts the jobs about a grant, and RacesSplit those whose revocation came among a thief's payments.
+	Races            int `json:"races,omitempty"`
+	RacesSplit       int `json:"races_split,omitempty"`
+	CapturesReverted int `json:"captures_reverted,omitempty"`
 }
 
 // A paidJob is what the chain's entries show of one job. It owes nothing to the model.
@@ -87,6 +91,8 @@ func (s *inspector) compareJobs() {
 			lapsed = lapsed || try.Last().Reason == chain.ReasonTooOld || (try.Refusal != nil && try.Refusal.Refusal == tx.RefusedTooOld)
 		}
 		switch paid := s.jobs[i]; {
+		case job.Right != nil:
+			s.compareRight(i, &job)
 		case job.Unfunded && len(paid.rows) > 0:
 			s.add(Ledger, "%s paid %d rows, though its payer never had the money for all", s.nameJob(i), len(paid.rows))
 		case job.Ended && !job.Unfunded && !lapsed && !paid.cancelled && len(paid.rows) != job.Rows:
@@ -146,6 +152,12 @@ func (j *judge) checkJobs() *Jobs {
 			if sum.Begun++; !job.Ended {
 				sum.Unended++
 			}
+			if job.Right != nil {
+				sum.Races++
+			}
+			if isSplit(&job) {
+				sum.RacesSplit++
+			}
 			for _, try := range job.Tries {
 				j.checkTry(part.Record, &try, sum)
 			}
@@ -172,7 +184,9 @@ func (j *judge) checkTry(r *load.Record, try *load.Try, sum *Jobs) {
 		}
 	}
 	if reverted {
-		sum.Reverted++
+		if sum.Reverted++; try.Act == load.Capture {
+			sum.CapturesReverted++
+		}
 	}
 	sum.Ends[endOf(try)]++
 	if try.Proof == nil || len(j.log.entries) == 0 {
@@ -202,5 +216,9 @@ func endOf(try *load.Try) string {
 }
 
 func (j *Jobs) String() string {
-	return fmt.Sprintf("%d begun, %d not ended; %d transactions rolled back, %d proved%s", j.Begun, j.Unended, j.Reverted, j.Proved, listCounts(j.Ends))
+	text := fmt.Sprintf("%d begun, %d not ended; %d transactions rolled back, %d proved%s", j.Begun, j.Unended, j.Reverted, j.Proved, listCounts(j.Ends))
+	if j.Races > 0 {
+		text += fmt.Sprintf("; %d races over grants, %d revocations among a thief's payments, %d captures rolled back", j.Races, j.RacesSplit, j.CapturesReverted)
+	}
+	return text
 }

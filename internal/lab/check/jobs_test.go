@@ -98,7 +98,7 @@ func TestEachCheckOfTransactionsCatchesItsLie(t *testing.T) {
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: 10 * time.Second, BlockInterval: 200 * time.Millisecond, Stakes: []chain.Stake{100}, Wallets: 100})
 	record, err := load.Run(net.Context, load.Config{Nodes: net.URLs, Anchor: net.Manifest.AnchorURL(), Plan: load.Plan{
-		Seed: 1, Family: keys.DevnetFamily, Wallets: 100, Balance: net.Manifest.Balance, Transactions: 0.5, Phases: []load.Phase{{Rate: 100, For: 4 * time.Second}},
+		Seed: 1, Family: keys.DevnetFamily, Wallets: 100, Balance: net.Manifest.Balance, Transactions: 0.5, Grants: true, Phases: []load.Phase{{Rate: 100, For: 4 * time.Second}},
 	}})
 	path := filepath.Join(t.TempDir(), "load.rec")
 	must.Pass(t, err, record.Save(path))
@@ -125,6 +125,14 @@ func TestEachCheckOfTransactionsCatchesItsLie(t *testing.T) {
 		return func(r *load.Record) { change(tryOf(t, r, wanted)) }
 	}
 	paidOnce := func(job *load.Job, try *load.Try) bool { return job.Kind == "made ID" && isFinal(job, try) }
+	captured := func(job *load.Job, try *load.Try) bool { return job.Kind == "hold" && try.Act == load.Capture }
+	recast := func(job *load.Job, from, to load.Act) {
+		for i := range job.Tries {
+			if job.Tries[i].Act == from {
+				job.Tries[i].Act = to
+			}
+		}
+	}
 	for _, c := range []struct {
 		detail, node string
 		doctor       func(*load.Record)
@@ -150,6 +158,10 @@ func TestEachCheckOfTransactionsCatchesItsLie(t *testing.T) {
 		})},
 		{"does not show that it paid", node, onTry(isProved, func(_ *load.Job, try *load.Try) { try.Proof.Batches[0].ReceiptsRoot[0]++ })},
 		{"the bytes of another", node, onTry(isProved, func(_ *load.Job, try *load.Try) { try.Proof.Bytes[40]++ })},
+		{"past its limit", node, onTry(captured, func(job *load.Job, try *load.Try) { job.Right.Limit = try.Sum - 1 })},
+		{"after its revoke", node, onTry(captured, func(job *load.Job, _ *load.Try) { recast(job, load.Give, load.Revoke) })},
+		{"before its end", node, onTry(captured, func(job *load.Job, _ *load.Try) { recast(job, load.Capture, load.Grab) })},
+		{"the hold was captured, and it was not", node, onTry(captured, func(job *load.Job, _ *load.Try) { recast(job, load.Capture, load.Spend) })},
 		{"transfers and postings", liar(t, node, "/postings", func(p *api.Postings) { p.Postings = p.Postings[min(1, len(p.Postings)):] }), nil},
 		{"transfers and postings", liar(t, node, "/payments", func(p *api.AccountHistory) { p.Payments = append(p.Payments, p.Payments...) }), nil},
 		{"and lists it as open", liar(t, node, "/records", func(r *receiptproof.Records) { r.Orders[0].State = "open" }), nil},

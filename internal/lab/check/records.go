@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -69,7 +70,11 @@ func (s *inspector) matchRecords(got *recordsAnswer) error {
 		if want := s.model.Reserved()[got.payer]; err == nil && reserved != want {
 			return fmt.Errorf("it has holds of %d, and the model has %d", reserved, want)
 		}
-		return err
+		grants, uncovered := view.Grants()
+		if want := s.model.Granted(got.payer); uncovered == nil && !reflect.DeepEqual(grants, want) {
+			return fmt.Errorf("it has the grants %v, and the model has %v", grants, want)
+		}
+		return errors.Join(err, uncovered)
 	}
 	if len(got.Orders) != len(got.keys) {
 		return fmt.Errorf("it lists %d of %d orders", len(got.Orders), len(got.keys))

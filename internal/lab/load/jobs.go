@@ -22,6 +22,8 @@ type Job struct {
 	Unfunded bool `json:"unfunded,omitempty"`
 	// Starved says that money which was meant for its payer may never have come.
 	Starved bool `json:"starved,omitempty"`
+	// Right is set if the job is a race between an account's owner and another key. It then has no rows.
+	Right *Right `json:"right,omitempty"`
 	// Ended says that every worker has come to an end.
 	Ended bool  `json:"ended"`
 	Tries []Try `json:"tries"`
@@ -37,6 +39,10 @@ type Try struct {
 	// Key is its order's, and Lasting says that this has no date.
 	Key     chain.OrderKey `json:"key"`
 	Lasting bool           `json:"lasting,omitempty"`
+	// These are set in a job with a Right. Sum is that of its transfers.
+	Act       Act    `json:"act,omitempty"`
+	Sum       uint64 `json:"sum,string,omitempty"`
+	Sponsored bool   `json:"sponsored,omitempty"`
 	// Trails has one for each stay with a node.
 	Trails []Trail `json:"trails"`
 	// Refusal is the last that a post got.

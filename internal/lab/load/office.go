@@ -80,6 +80,9 @@ func (r *run) runOffice(ctx, sending context.Context) {
 	}
 	// Jobs begin at once, so the first ones wait for their payer's account, and a reset can revoke it under them.
 	r.errand(func() { o.fund(ctx, capital...) })
+	if r.Plan.Grants {
+		r.errand(func() { o.runRaces(ctx, sending) })
+	}
 	for n := 0; pause(sending, time.Duration(n)*jobEvery-r.now()); n++ {
 		s, payer := newScript(rng, n), o.firms[rng.IntN(firms)]
 		rows := make([]tx.Transfer, s.rows)

@@ -84,6 +84,8 @@ type Plan struct {
 	Orders float64 `json:"orders,omitempty"`
 	// Transactions is the share of senders, from 0 to 1, that pay by transactions. With any, the first part does Jobs too.
 	Transactions float64 `json:"transactions,omitempty"`
+	// Grants adds jobs in which thieves race revocations, and merchants capture holds.
+	Grants bool `json:"grants,omitempty"`
 }
 
 // Validate says what is wrong with the plan, if anything.
@@ -101,6 +103,8 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("orders must be a percentage of the senders, not %g", p.Orders)
 	case !(p.Transactions >= 0 && p.Transactions <= 1):
 		return fmt.Errorf("transactions must be a share of the senders from 0 to 1, such as 0.5, not %g", p.Transactions)
+	case p.Grants && p.Transactions == 0:
+		return errors.New("grants need a share of transactions, whose senders fund them")
 	case len(p.Phases) == 0:
 		return errors.New("the load has no phases")
 	}

@@ -119,3 +119,14 @@ func (h *hearing) endGrants() error {
 	}
 	return nil
 }
+
+// Granted returns an account's grants as a proof must show them.
+func (l *Transactions) Granted(account chain.Key) map[chain.OrderKey]tx.Granted {
+	keys, _ := l.Grants(account)
+	all := map[chain.OrderKey]tx.Granted{}
+	for _, key := range keys {
+		g := l.grants[IDOf(account, key)]
+		all[key] = tx.Granted{Grant: g.Grant, Spent: g.spent, Latest: g.latest}
+	}
+	return all
+}

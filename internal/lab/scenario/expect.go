@@ -15,31 +15,33 @@ import (
 // Expect is the [expect] table: what must be true besides the promises. Its
 // minimums show that the faults had the effect that the scenario is about.
 type Expect struct {
-	Resets              *uint32           `toml:"resets"`
-	MinBlocksDiscarded  int               `toml:"min_blocks_discarded"`
-	MinRolledBack       int               `toml:"min_payments_rolled_back"`
-	MinSplit            tomlfile.Duration `toml:"min_split"`
-	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
-	MinRespends         int               `toml:"min_respends"`
-	MinRenewals         int               `toml:"min_renewals"`
-	MinJobsRolledBack   int               `toml:"min_jobs_rolled_back"`
-	MinTurnsMissed      int               `toml:"min_turns_missed"`
-	MinStorm            int               `toml:"min_storm"`
-	MinCommittedRate    int               `toml:"min_committed_rate"`
-	MaxWorstFinal       tomlfile.Duration `toml:"max_worst_final"`
-	MaxFinalityPause    tomlfile.Duration `toml:"max_finality_pause"`
-	MaxResetWait        tomlfile.Duration `toml:"max_reset_wait"`
-	PerHostileTurn      tomlfile.Duration `toml:"per_hostile_turn"`
-	MaxReplayAfterStart tomlfile.Duration `toml:"max_replay_after_start"`
-	MaxSteadyP99        tomlfile.Duration `toml:"max_steady_p99"`
-	MaxRecovery         tomlfile.Duration `toml:"max_recovery"`
-	MaxAloneP99         tomlfile.Duration `toml:"max_alone_p99"`
-	MaxOvertaken        tomlfile.Duration `toml:"max_overtaken"`
-	MaxMemory           tomlfile.Size     `toml:"max_memory"`
-	MaxGrowth           tomlfile.Size     `toml:"max_growth"`
-	Fallback            bool              `toml:"fallback"`
-	AllowRevoked        bool              `toml:"allow_revoked"`
-	Voting              Nodes             `toml:"voting"`
+	Resets                *uint32           `toml:"resets"`
+	MinBlocksDiscarded    int               `toml:"min_blocks_discarded"`
+	MinRolledBack         int               `toml:"min_payments_rolled_back"`
+	MinSplit              tomlfile.Duration `toml:"min_split"`
+	MinReplayP99          tomlfile.Duration `toml:"min_replay_p99"`
+	MinRespends           int               `toml:"min_respends"`
+	MinRenewals           int               `toml:"min_renewals"`
+	MinJobsRolledBack     int               `toml:"min_jobs_rolled_back"`
+	MinCapturesRolledBack int               `toml:"min_captures_rolled_back"`
+	MinRacesSplit         int               `toml:"min_races_split"`
+	MinTurnsMissed        int               `toml:"min_turns_missed"`
+	MinStorm              int               `toml:"min_storm"`
+	MinCommittedRate      int               `toml:"min_committed_rate"`
+	MaxWorstFinal         tomlfile.Duration `toml:"max_worst_final"`
+	MaxFinalityPause      tomlfile.Duration `toml:"max_finality_pause"`
+	MaxResetWait          tomlfile.Duration `toml:"max_reset_wait"`
+	PerHostileTurn        tomlfile.Duration `toml:"per_hostile_turn"`
+	MaxReplayAfterStart   tomlfile.Duration `toml:"max_replay_after_start"`
+	MaxSteadyP99          tomlfile.Duration `toml:"max_steady_p99"`
+	MaxRecovery           tomlfile.Duration `toml:"max_recovery"`
+	MaxAloneP99           tomlfile.Duration `toml:"max_alone_p99"`
+	MaxOvertaken          tomlfile.Duration `toml:"max_overtaken"`
+	MaxMemory             tomlfile.Size     `toml:"max_memory"`
+	MaxGrowth             tomlfile.Size     `toml:"max_growth"`
+	Fallback              bool              `toml:"fallback"`
+	AllowRevoked          bool              `toml:"allow_revoked"`
+	Voting                Nodes             `toml:"voting"`
 }
 
 // findings are what a run showed.
@@ -109,6 +111,8 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	want(jobs.Unended == 0, "%d jobs never ended", jobs.Unended)
 	want(jobs.Begun == 0 || jobs.Proved > 0, "no transaction was verified by its proof")
 	want(jobs.Reverted >= e.MinJobsRolledBack, "%d of the jobs' transactions were rolled back, fewer than %d", jobs.Reverted, e.MinJobsRolledBack)
+	want(jobs.CapturesReverted >= e.MinCapturesRolledBack, "%d captures were rolled back, fewer than %d", jobs.CapturesReverted, e.MinCapturesRolledBack)
+	want(jobs.RacesSplit >= e.MinRacesSplit, "%d revocations came among their thief's payments, fewer than %d", jobs.RacesSplit, e.MinRacesSplit)
 	want(o.turnsMissed >= e.MinTurnsMissed, "%d of the awaited turns had no proposal, fewer than %d", o.turnsMissed, e.MinTurnsMissed)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)

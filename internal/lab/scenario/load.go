@@ -21,6 +21,7 @@ type Load struct {
 	OverdraftEvery int               `toml:"overdraft_every"`
 	Orders         float64           `toml:"orders"`
 	Transactions   float64           `toml:"transactions"`
+	Grants         bool              `toml:"grants"`
 	Whale          bool              `toml:"whale"`
 	OneOpener      bool              `toml:"one_opener"`
 	Crowd          bool              `toml:"crowd"`
@@ -67,7 +68,7 @@ func (l *Load) schedule() (phases []Phase) {
 
 // plan lacks only the seed and the family.
 func (l *Load) plan(wallets int) load.Plan {
-	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Orders: l.Orders, Transactions: l.Transactions, Whale: l.Whale, OneOpener: l.OneOpener}
+	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Orders: l.Orders, Transactions: l.Transactions, Grants: l.Grants, Whale: l.Whale, OneOpener: l.OneOpener}
 	for _, phase := range l.schedule() {
 		plan.Phases = append(plan.Phases, load.Phase{Rate: phase.Rate, For: phase.For.Duration, NewAccounts: phase.NewAccounts})
 	}
