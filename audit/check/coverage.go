@@ -64,6 +64,12 @@ func (a *audit) checkCoverage(options Options) {
 	if a.Version > 9 && options.EveryFault {
 		wanted = append(wanted, "suspensions", "rescues")
 	}
+	if a.Version > 10 && options.EveryFault {
+		wanted = append(wanted, "transactions refused: no_grant", "transactions refused: limit", "transactions refused: hold", "transactions refused: signers")
+		for _, kind := range []string{"new controllers", "grants", "captures", "revocations", "payments under a grant"} {
+			wanted = append(wanted, "transactions anchored: "+kind)
+		}
+	}
 	if a.Version > 8 {
 		wanted = append(wanted, "transactions rolled back", "transactions dropped: replaced", "transactions refused: funds",
 			"lasting records paid", "lasting records cancelled", "proofs of records", "postings paged")

@@ -40,8 +40,9 @@ func (a *audit) transact(state *spec.Ledger, batch spec.Hash, entries []spec.Res
 		a.violate(Ledger, "batch %v holds entry %v, which is of no transaction that was signed", batch, entries[0].ID)
 		return 1
 	}
-	own = min(2+len(t.Transfers), len(entries))
-	want, err := state.Transact(state.Rules(&a.Genesis), t, second, entries[min(1, own-1)].Reference)
+	own = min(t.Entries(), len(entries))
+	charged := t.Entries() - len(t.Transfers) - 1
+	want, err := state.Transact(state.Rules(&a.Genesis), t, second, entries[min(charged, own-1)].Reference)
 	switch {
 	case errors.Is(err, spec.ErrOrderOver) || errors.Is(err, spec.ErrIDTaken):
 		a.violate(AtMostOnce, "batch %v holds transaction %v, but %v", batch, entries[0].ID, err)
@@ -52,7 +53,7 @@ func (a *audit) transact(state *spec.Ledger, batch spec.Hash, entries []spec.Res
 	}):
 		a.violate(Ledger, "batch %v has other entries for transaction %v than the audit's ledger", batch, entries[0].ID)
 	default:
-		a.fees[[2]spec.Hash{batch, entries[0].ID}] = want[1].Reference
+		a.fees[[2]spec.Hash{batch, entries[0].ID}] = want[charged].Reference
 	}
 	return own
 }
@@ -70,7 +71,7 @@ func (a *audit) mostEntries(batch spec.Batch) uint64 {
 	longest := 1
 	for _, entry := range batch.Payments {
 		if t := a.transactions[entry.ID]; t != nil {
-			longest = max(longest, 2+len(t.Transfers))
+			longest = max(longest, t.Entries())
 		}
 	}
 	return a.rulesOf(batch).MaxBatch + uint64(longest-1)
@@ -114,6 +115,8 @@ func (a *audit) checkTransactions() {
 
 func kindOf(t *spec.Transaction) string {
 	switch {
+	case kindOfRight(t) != "":
+		return kindOfRight(t)
 	case t.Cancels():
 		return "cancels"
 	case t.Migration != nil:
@@ -146,7 +149,8 @@ func (a *audit) closedBy(t *spec.Transaction, reason error, by record.Time) bool
 }
 
 func (a *audit) unfunded(t *spec.Transaction) bool {
-	return t.Total > 2*a.Opening.Accounts[t.Payer].Balance
+	opening, known := a.Opening.Accounts[t.Payer]
+	return known && t.Total > 2*opening.Balance
 }
 
 func (a *audit) mayRefuse(t *spec.Transaction, r record.Rebuff) bool {
@@ -165,8 +169,11 @@ func (a *audit) mayRefuse(t *spec.Transaction, r record.Rebuff) bool {
 		return slices.ContainsFunc(a.Transactions, func(other *spec.Transaction) bool {
 			return other.OrderID == t.OrderID && other.Payer == t.Payer && other.Date != t.Date
 		})
+	case "unknown_sender no_payer": // a node may lag behind its funding
+		_, known := a.Opening.Accounts[t.Payer]
+		return !known
 	}
-	return false
+	return r.Code == "refused" && a.mayRefuseRight(t, r.Refusal)
 }
 
 // falseEnd says what is wrong with the reason for which a transaction, or one of its revoked entries, was called dropped.
@@ -215,11 +222,11 @@ func (a *audit) falseRecord(answer record.Lasting) string {
 	return ""
 }
 
-// checkLastingEnd wants every order with no date closed at the end, if its payer has the money.
+// checkLastingEnd wants every order with no date closed at the end, if its payer has the money and its signers the right.
 func (a *audit) checkLastingEnd() {
 	state, _ := a.anchoredState(a.End)
 	for id, t := range a.transactions {
-		if state == nil || t.Date != 0 || a.unfunded(t) {
+		if state == nil || t.Date != 0 || a.unfunded(t) || a.mayLackRight(t) {
 			continue
 		}
 		if kept := state.Records[state.RecordOf(spec.KindOrder, t.Key())]; kept == nil || kept[0] == spec.StateOpen {

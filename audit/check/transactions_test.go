@@ -99,6 +99,11 @@ func TestDoctoredTransactionsFail(t *testing.T) {
 		{"an expired transaction", Ledger, "outside its window", again("IDs alone", func(e *spec.Envelope, _ *[]spec.Transfer) {
 			e.OrderID, e.Since, e.Expiry = spec.Hash{1}, e.Since-100, e.Since-90
 		})},
+		{"a payment under no grant", Ledger, "no such grant", again("IDs alone", func(e *spec.Envelope, _ *[]spec.Transfer) {
+			e.OrderID, e.Right.Grant = spec.Hash{1}, spec.OrderKey{Payer: e.Payer, Number: 1}
+		})},
+		{"a controller called a stranger", Transactions, "gave it cause", rebuff("refused", "signers")},
+		{"a controller held to a limit", Transactions, "gave it cause", rebuff("refused", "limit")},
 		{"a false hold", Ledger, "other entries", onEntry(1, func(x *spec.Result) { x.Amount++ })},
 		{"a false reference", Ledger, "other entries", onEntry(2, func(x *spec.Result) { x.Signature[0]++ })},
 		{"a transaction that nobody signed", Ledger, "no transaction that was signed", func(r *record.Record) {

@@ -75,6 +75,7 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	r.startPatients(ctx, after, p)
 	r.startClerks(ctx, after, p)
 	r.startTreasurers(ctx, after, p)
+	r.startGrantor(ctx, after)
 	r.startStopwatches(ctx, after, p)
 	resending := r.Random(2)
 	r.every(after, time.Second, func() { r.send(after, resending, r.stale()) })

@@ -12,6 +12,7 @@ import (
 // The kinds of lasting record that the audit's transactions make.
 const (
 	KindSettings = 0
+	KindGrant    = 1
 	KindHold     = 2
 	KindOrder    = 3
 )
@@ -38,11 +39,15 @@ func (r *Records) set(key RecordKey, value []byte) {
 	}
 }
 
-// Held adds up the holds of open orders.
+// Held adds up the holds of open orders and of grants.
 func (r Records) Held() (sum uint64) {
 	for key, value := range r {
-		if key[4] == KindHold && binary.BigEndian.Uint32(key[:]) != 1<<32-1 {
+		switch {
+		case binary.BigEndian.Uint32(key[:]) == 1<<32-1:
+		case key[4] == KindHold:
 			sum += binary.BigEndian.Uint64(value)
+		case key[4] == KindGrant:
+			sum += readGranted(value).held()
 		}
 	}
 	return sum

@@ -109,7 +109,7 @@ func (l *Ledger) admit(t *Transaction, second uint64) error {
 	case lasts || l.Table.has(t.Undated(), max(l.Table.Floor, t.Since-min(t.Since, day))+1):
 		return ErrIDTaken
 	}
-	return nil
+	return l.authorize(t)
 }
 
 // Transact executes a transaction in a batch of some second, and returns its entries. An error means that no batch may hold it here.
@@ -128,14 +128,24 @@ func (l *Ledger) Transact(rules Rules, t *Transaction, second, claimedFee uint64
 	}
 	record, holds, begins := l.advance(t, sent)
 	imports := t.Migration != nil && l.Records[l.RecordOf(KindOrder, t.Migration.Old)] == nil
-	payer, fee := l.Accounts[t.Payer], rules.Fee*t.Weight()+rules.OpeningFee*(uint64(len(opened))+flag(begins)+flag(imports))
+	payer, fee := l.Accounts[t.Payer], rules.Fee*t.Weight()+rules.OpeningFee*(uint64(len(opened))+flag(begins)+flag(imports)+flag(t.Gives != nil))
 	for _, row := range t.Transfers {
 		if fee < claimedFee && !opened[row.To] && l.opensAgain(row.To) {
 			fee, opened[row.To] = fee+rules.OpeningFee, true
 		}
 	}
-	if fee > t.MaxFee || payer.Balance+holds[0] < fee+sent+holds[1] {
+	ownFee, orderHold := fee*flag(!t.Sponsored()), holds[1]
+	rights, granted, err := l.regrant(t, ownFee+t.Total*flag(begins || t.Date != 0))
+	if holds = [2]uint64{holds[0] + granted[0], holds[1] + granted[1]}; err != nil {
+		return nil, err
+	} else if fee > t.MaxFee || payer.Balance+holds[0] < ownFee+sent+holds[1] || l.Accounts[t.Sponsor].Balance < fee-ownFee {
 		return nil, ErrFunds
+	}
+	for key, value := range rights {
+		l.Records.set(key, value)
+	}
+	if sponsor := l.Accounts[t.Sponsor]; t.Sponsored() {
+		l.Accounts[t.Sponsor] = Account{sponsor.Balance - fee, sponsor.Nonce | converted | noPlain}
 	}
 	if imports {
 		l.Records.set(l.RecordOf(KindOrder, t.Migration.Old), append([]byte{StateOld}, make([]byte, 16)...))
@@ -147,12 +157,12 @@ func (l *Ledger) Transact(rules Rules, t *Transaction, second, claimedFee uint64
 	if t.Date == 0 {
 		payer.Nonce |= noPlain
 		l.Records.set(l.RecordOf(KindOrder, t.Key()), record)
-		l.Records.set(l.RecordOf(KindHold, t.Key()), appendNumber(nil, holds[1], 8)[:8*flag(holds[1] > 0)])
+		l.Records.set(l.RecordOf(KindHold, t.Key()), appendNumber(nil, orderHold, 8)[:8*flag(orderHold > 0)])
 	} else {
 		payer.Nonce |= noPast * flag(counts[0] == 0 && payer.Nonce&noPlain == 0)
 		counts[1] += l.stamp(t, second)
 	}
-	l.Accounts[t.Payer] = Account{payer.Balance + holds[0] - holds[1] - fee - sent, (payer.Nonce | converted) + counts[1] - counts[0]}
+	l.Accounts[t.Payer] = Account{payer.Balance + holds[0] - holds[1] - ownFee - sent, (payer.Nonce | converted) + counts[1] - counts[0]}
 	for _, row := range t.Transfers {
 		l.Credit(row.To, row.Amount)
 	}

@@ -21,11 +21,13 @@ type Transfer struct {
 	Reference Hash
 }
 
-// Envelope is what a payer signs. The audit's have no space, sponsor or grant, and are signed by the account's own key.
+// Envelope is what a payer signs.
 type Envelope struct {
 	Made                                                       bool
 	Chain, OrderID, Root, Payer                                Hash
 	Date, Steps, Total, Placed, Since, Expiry, Cutover, MaxFee uint64
+	Right                                                      Right `json:",omitzero"`
+	Space, Sponsor                                             Hash  `json:",omitzero"`
 }
 
 // Migration is a step that imports one old order with no terms, and then migrates its payer.
@@ -34,14 +36,17 @@ type Migration struct {
 	Count, Second uint64
 }
 
-// Transaction is an envelope and one step. A step with no transfers and no migration is a cancel.
+// Transaction is an envelope and one step. A step with no other operation is a cancel.
 type Transaction struct {
 	Envelope
 	Step      uint64
 	Transfers []Transfer
 	Migration *Migration `json:",omitempty"`
-	Path      []Hash
+	Change
+	Path []Hash
+	// Signature is that of the payer's own key, unless there are Consents.
 	Signature Signature
+	Consents  []Consent `json:",omitempty"`
 }
 
 func appendNumber(data []byte, n uint64, width int) []byte {
@@ -49,35 +54,53 @@ func appendNumber(data []byte, n uint64, width int) []byte {
 }
 
 func (e *Envelope) bytes() []byte {
-	data := slices.Concat([]byte{1, byte(flag(e.Made))}, e.Chain[:], e.OrderID[:])
+	data := slices.Concat([]byte{1, byte(flag(e.Made) + 2*flag(e.Space != Hash{}) + 4*flag(e.Sponsored()))}, e.Chain[:], e.OrderID[:])
 	data = append(appendNumber(data, e.Date, 4), e.Root[:]...)
 	for _, field := range [][2]uint64{{e.Steps, 2}, {e.Total, 8}, {e.Placed, 4}, {0, 4}, {e.Since, 4}, {e.Expiry, 4}, {e.Cutover, 4}, {e.MaxFee, 8}} {
 		data = appendNumber(data, field[0], int(field[1]))
 	}
-	return append(append(data, e.Payer[:]...), 0)
+	return append(data, e.parties()...)
 }
 
 // Hash is what is signed.
 func (e *Envelope) Hash() Hash { return H("kestrel/transaction/v1"+string(e.bytes()), nil) }
 
 // Key is the order's, and Undated the one under which its ID is taken.
-func (e *Envelope) Key() OrderKey     { return singleKey(e.Payer, e.OrderID, e.Date) }
-func (e *Envelope) Undated() OrderKey { return singleKey(e.Payer, e.OrderID, 0) }
+func (e *Envelope) Key() OrderKey     { return e.keyOn(e.Date) }
+func (e *Envelope) Undated() OrderKey { return e.keyOn(0) }
+
+func (e *Envelope) keyOn(date uint64) OrderKey {
+	if e.Space == (Hash{}) {
+		return singleKey(e.Payer, e.OrderID, date)
+	}
+	key := singleKey(H("kestrel/space/v1", []Hash{e.Payer, e.Space}), e.OrderID, date)
+	key.Payer = e.Payer
+	return key
+}
 
 // Terms is what a lasting record keeps of the order.
 func (e *Envelope) Terms() []byte {
 	return new(H("kestrel/terms/v1", []Hash{e.Root}, e.Steps, e.Total, e.Placed, 0))[:16]
 }
 
-func (t *Transaction) Cancels() bool { return len(t.Transfers) == 0 && t.Migration == nil }
-
-// Weight counts its operations, since it has one signature.
-func (t *Transaction) Weight() uint64 {
-	return max(uint64(len(t.Transfers)), 1) + flag(t.Migration != nil)
+func (t *Transaction) Cancels() bool {
+	return len(t.Transfers) == 0 && t.Migration == nil && t.Change == Change{}
 }
 
+func (t *Transaction) operations() uint64 {
+	return uint64(len(t.Transfers)) + flag(t.Cancels()) + t.Change.operations() + 2*flag(t.Migration != nil)
+}
+
+// Weight counts its operations and its signatures, less one.
+func (t *Transaction) Weight() uint64 {
+	return t.operations() + t.keyholders().weight() + flag(t.Sponsored()) - 1
+}
+
+// Entries is how many it has in a batch. The last before its transfers has its fee.
+func (t *Transaction) Entries() int { return 2 + int(flag(t.Sponsored())) + len(t.Transfers) }
+
 func (t *Transaction) stepBytes() []byte {
-	data := appendNumber(appendNumber(nil, t.Step, 2), t.Weight(), 2)
+	data := appendNumber(appendNumber(nil, t.Step, 2), t.operations(), 2)
 	for _, row := range t.Transfers {
 		data = append(appendNumber(append(append(data, 1), row.To[:]...), row.Amount, 8), row.Reference[:]...)
 	}
@@ -87,7 +110,7 @@ func (t *Transaction) stepBytes() []byte {
 	} else if t.Cancels() {
 		return append(data, 2)
 	}
-	return data
+	return append(data, t.encoded()...)
 }
 
 func (t *Transaction) leaf() Hash { return H("kestrel/step/v1"+string(t.stepBytes()), nil) }
@@ -98,7 +121,8 @@ func (t *Transaction) Bytes() []byte {
 	for _, sibling := range t.Path {
 		data = append(data, sibling[:]...)
 	}
-	return append(append(data, 0), t.Signature[:]...)
+	signatures, _ := t.signatures()
+	return append(data, signatures...)
 }
 
 // SignSteps fills in an envelope's payer and terms, and returns the transaction of each step.
@@ -143,7 +167,8 @@ func SignMigration(e Envelope, payer Secret, m Migration) *Transaction {
 
 // Sound says why no ledger may take the transaction, if so.
 func (t *Transaction) Sound() error {
-	if MerkleClimb(t.leaf(), t.Step, t.Path) != t.Root || !Verify(t.Payer, t.Hash(), t.Signature) {
+	_, enough := t.signatures()
+	if MerkleClimb(t.leaf(), t.Step, t.Path) != t.Root || !enough || slices.ContainsFunc(t.consents(), func(a Consent) bool { return !a.holds(t.Hash()) }) {
 		return errors.New("its payer did not sign it")
 	}
 	return nil
@@ -167,8 +192,11 @@ func (t *Transaction) entries(fee uint64, holds, counts [2]uint64) []Payment {
 	id := t.ID()
 	entries := []Payment{t.Lead(), {
 		To: H("kestrel/posting/v1", []Hash{id, t.Payer}), Amount: max(holds[0], holds[1]) - min(holds[0], holds[1]),
-		Nonce: postingNonce + 2*(counts[1]-counts[0]) + flag(holds[1] < holds[0]), Expires: t.Expiry, Reference: fee, Signature: pair(t.Payer, id),
+		Nonce: postingNonce + 2*(counts[1]-counts[0]) + flag(holds[1] < holds[0]), Expires: t.Expiry, Reference: fee * flag(!t.Sponsored()), Signature: pair(t.Payer, id),
 	}}
+	if t.Sponsored() {
+		entries = append(entries, Payment{To: H("kestrel/posting/v1", []Hash{id, t.Sponsor}), Nonce: postingNonce, Expires: t.Expiry, Reference: fee, Signature: pair(t.Sponsor, id)})
+	}
 	for i, row := range t.Transfers {
 		check := H("kestrel/transfer/v1", []Hash{id, row.Reference})
 		entries = append(entries, Payment{
