@@ -211,6 +211,12 @@ func TestAHotKey(t *testing.T) {
 		w.passes(24 * time.Hour)
 		w.pays(w.under("hot", hot), invoice(3))
 	})
+	tell(t, "learns that it has lost a race for its limit, from a node that holds the loser", func(w *world) {
+		w.grants("hot", limit(hot, 10))
+		w.set(func(f *faults) { f.deaf = true }, "a")
+		time.AfterFunc(time.Second, func() { w.pays(w.client("b").WalletAt(Access{Account: payer.Public(), Grant: "hot"}, hot), invoice(6)) })
+		w.refuses(ErrLimit, "3 is left")(w.client("a").WalletAt(Access{Account: payer.Public(), Grant: "hot"}, hot).Pay(w.soon(), invoice(7), Final))
+	})
 	tell(t, "shares its IDs with its successor, and spends nothing after its end", func(w *world) {
 		w.grants("hot", limit(hot, 100))
 		w.pays(w.under("hot", hot), invoice(1))

@@ -119,7 +119,7 @@ func (s *subject) setSteps(steps []tx.Step) error {
 	e.Since, e.Expiry = tx.Never, tx.Never // the terms are the same in any window
 	draft, err := tx.NewDraft(e, steps...)
 	if err == nil {
-		s.steps, s.terms = steps, draft.Envelope().Terms()
+		s.steps, s.terms, s.envelope.Total = steps, draft.Envelope().Terms(), draft.Envelope().Total
 	}
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// This file reads from a proof who signs an order, and until when. Only the ledger counts limits.
+// This file reads from a proof who signs an order, and until when. Only the ledger counts fees against a limit.
 
 var (
 	// ErrNoGrant means that a grant has been ended or is past its end, or that it was never made as far as is final.
@@ -45,6 +45,8 @@ func (s *subject) judgeRights(o Outcome, seen *sight) (Outcome, error) {
 		return o, forNow{fmt.Errorf("%w at %s, and %q is not paid", ErrExpired, secondText(s.closes), s.id)}
 	case s.opens != 0 && !e.Lasting():
 		return o, errors.New("only an order with your own ID and no date can be signed for a later time")
+	case e.Payer.HasGrant() && o.State == Unpaid && e.Total > seen.grant.Left(max(seen.Second, s.opens, e.Since)):
+		return o, forNow{fmt.Errorf("%q is not paid, since %w", s.id, ErrLimit)} // a node that holds the loser of a race would only say that it waits
 	}
 	return o, nil
 }

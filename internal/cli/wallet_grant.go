@@ -50,7 +50,9 @@ func (f *keyholderFlags) keyholders() (tx.Keyholders, error) {
 	}
 	holders := make([]tx.Keyholder, len(f.Signers))
 	for i, k := range f.Signers {
-		holders[i] = tx.Keyholder(k)
+		if holders[i] = tx.Keyholder(k); slices.Contains(f.Signers[:i], k) {
+			return tx.Keyholders{}, fmt.Errorf("--signers has %s twice", client.FormatKeyholder(holders[i]))
+		}
 	}
 	return tx.NewKeyholders(int(min(*cmp.Or(f.Need, new(number(1))), 1000)), holders...)
 }
@@ -87,6 +89,8 @@ func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 	switch isHold := c.Hold != nil; {
 	case isHold == (c.Limit != nil) || isHold == (c.Period != nil):
 		return errors.New("give either --limit and --period, or --hold")
+	case c.Until != nil && time.Since(c.Until.Time) > chain.OrderLife: // a repeat of a brief grant's command still has its outcome
+		return errors.New("--until is in the past")
 	case c.Until != nil:
 		g.End = uint64(c.Until.Unix())
 	case isHold:
@@ -125,6 +129,8 @@ func (f *signerFlags) endGrant(ctx context.Context, name string) error {
 		outcome, err := p.EndGrant(ctx, name)
 		if errors.Is(err, client.ErrFunds) {
 			return fmt.Errorf("%w.\nThe grant still holds. Have another account pay the fee, with --sponsor and --cosigner", err)
+		} else if errors.Is(err, client.ErrNoGrant) {
+			return fmt.Errorf("%w.\nCheck the name. If a proposal to make it is still out, stop that with: kestrel wallet cancel --proposal FILE", err)
 		} else if err != nil {
 			return err
 		}

@@ -141,7 +141,7 @@ func (f *orderFlags) send(ctx context.Context, p *payer, s singleOrder, underWay
 	case isOver(err) && (sent || !errors.Is(err, client.ErrKeyReused)): // or else the note is that of the ID's true order
 		return errors.Join(err, p.record.forget(id, order.Placed))
 	case err != nil:
-		return adviseOnOrder(err, id, order.Placed, sent)
+		return adviseOnOrder(err, id, order.Placed, f.who(), sent)
 	case outcome.Earlier && outcome.Receipt.Status.Paid():
 		fmt.Fprintln(os.Stderr, "An earlier run made this payment, and it was not made again.")
 	}
@@ -154,13 +154,13 @@ func (f *orderFlags) send(ctx context.Context, p *payer, s singleOrder, underWay
 	return errors.Join(err, p.record.forget(id, order.Placed))
 }
 
-func adviseOnOrder(err error, id string, placed time.Time, sent bool) error {
+func adviseOnOrder(err error, id string, placed time.Time, who string, sent bool) error {
 	switch date := placedFlag(placed); {
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nRun the same command with %s%s, and with an archive in --node. Don't pay it in another way", err, shellFlag("--id", id), date)
 	case sent:
 		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with %[2]s%[3]s, which pays at most once.\n"+
-			"Without it, you could pay a second time. To stop it, run: kestrel wallet cancel%[3]s %[4]s", err, shellFlag("--id", id), date, shellOperand(id))
+			"Without it, you could pay a second time. To stop it, run: kestrel wallet cancel%[5]s%[3]s %[4]s", err, shellFlag("--id", id), date, shellOperand(id), who)
 	}
 	return err
 }

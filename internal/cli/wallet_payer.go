@@ -78,8 +78,20 @@ func (f *signerFlags) usePayer(ctx context.Context, signs bool, run func(context
 		if err != nil {
 			return err
 		}
-		return f.propose(run(ctx, &payer{w, nodes, record{dir, nodes.ChainID(), account}}))
+		own, _ := f.public() // a command with --account may have no key
+		return f.propose(run(ctx, &payer{w, nodes, record{dir, nodes.ChainID(), account, own, f.who()}}))
 	})
+}
+
+// who returns the flags that any advised command needs too, or it would be about the key's own account.
+func (f *signerFlags) who() (flags string) {
+	if f.Account != nil {
+		flags += " --account " + keys.FormatAddress(chain.Key(*f.Account))
+	}
+	if f.Grant != "" {
+		flags += " " + shellFlag("--grant", f.Grant)
+	}
+	return flags
 }
 
 func (f *signerFlags) check() error {

@@ -121,7 +121,7 @@ func (r *payrollRun) finish(n *note, before []bool, outcome client.PayrollOutcom
 	if hasEnded(outcome.State) {
 		_ = r.record.close(n, tally.Paid > 0) // it is only a help
 	}
-	switch name := shellFlag("--name", outcome.Name); {
+	switch name := shellFlag("--name", outcome.Name) + r.who(); {
 	case outcome.State == client.Cancelled && tally.Paid > 0:
 		return fmt.Errorf("%w\nTo pay its other rows after all, run: kestrel wallet rest %s --file FILE", err, name)
 	case outcome.State == client.Cancelled:
@@ -136,7 +136,7 @@ func (r *payrollRun) finish(n *note, before []bool, outcome client.PayrollOutcom
 
 // advise is for an error that has left the sheet unsent.
 func (r *payrollRun) advise(err error) error {
-	switch name := shellFlag("--name", r.payroll().Name); {
+	switch name := shellFlag("--name", r.payroll().Name) + r.who(); {
 	case errors.Is(err, client.ErrKeyReused):
 		return fmt.Errorf("%w\nThe name has been used for other rows, another --placed or a single order. If this is the next payroll, give it a new --name.\n"+
 			"To correct the payroll, run: kestrel wallet rest %s --file FILE", err, name)

@@ -30,13 +30,19 @@ type record struct {
 	dir     string
 	chainID chain.Hash
 	payer   chain.Key
+	// key is the command's, and who has its flags that name another account or a grant.
+	key chain.Key
+	who string
 }
 
 type note struct {
-	Chain  chain.Hash `json:"chain"`
-	Payer  chain.Key  `json:"payer"`
-	ID     string     `json:"id"`
-	Placed time.Time  `json:"placed,omitzero"`
+	Chain chain.Hash `json:"chain"`
+	Payer chain.Key  `json:"payer"`
+	// Key and Who are the record's, if the payer is not the key's own account.
+	Key    chain.Key `json:"key,omitzero"`
+	Who    string    `json:"who,omitempty"`
+	ID     string    `json:"id"`
+	Placed time.Time `json:"placed,omitzero"`
 	// Transfer is a single order's. Rows has a mark for each of a payroll's.
 	Transfer *tx.Transfer `json:"transfer,omitempty"`
 	Rows     []byte       `json:"rows,omitempty"`
@@ -64,6 +70,9 @@ func (r record) write(n *note) error {
 		n.path = r.pathOf(n.ID, n.Placed)
 	}
 	n.Chain, n.Payer, n.ID = r.chainID, r.payer, client.PlainID(n.ID)
+	if r.key != r.payer {
+		n.Key, n.Who = r.key, r.who
+	}
 	text, err := json.Marshal(n)
 	if err != nil {
 		return err
@@ -121,6 +130,16 @@ const namedNotes, madeNotes, paidNotes = "order-*", "untold-*", "payroll-*"
 func (r record) unfinished() ([]*note, error) {
 	notes, err := r.notes(namedNotes, madeNotes)
 	return slices.DeleteFunc(notes, func(n *note) bool { return n.Told }), err
+}
+
+// elsewhere returns the key's unfinished orders from other accounts than the payer.
+func (r record) elsewhere() (notes []*note) {
+	for _, path := range slices.Concat(r.glob(namedNotes), r.glob(madeNotes)) {
+		if n, err := readNote(path); err == nil && n.Chain == r.chainID && n.Who != "" && n.Key == r.key && n.Payer != r.payer && !n.Told {
+			notes = append(notes, n)
+		}
+	}
+	return notes
 }
 
 // forget is for the command that was asked to pay the order, once it has printed the outcome.

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
 
@@ -125,6 +126,11 @@ func (p *payer) noteOf(id string, placed *moment) (_ *note, noted bool, _ error)
 			return n, true, nil
 		}
 	}
+	for _, n := range p.record.elsewhere() {
+		if n.ID == client.PlainID(id) {
+			return nil, false, fmt.Errorf("this key has sent %q from another account; add --account %s, and to cancel it, the --grant that it had", n.ID, keys.FormatAddress(n.Payer))
+		}
+	}
 	if len(notes) > 0 {
 		sent := "no date"
 		if !notes[0].Placed.IsZero() {
@@ -147,7 +153,11 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 		if stale != nil {
 			fmt.Fprintf(os.Stderr, "The list may be out of date: %v\n", printable(stale))
 		}
-		if len(orders) == 0 && !c.JSON {
+		others := p.record.elsewhere()
+		for _, n := range others {
+			fmt.Fprintf(os.Stderr, "This key has also sent %q, with%s. To look it up, add that --account.\n", n.ID, plainText(n.Who))
+		}
+		if len(orders)+len(others) == 0 && !c.JSON {
 			_, err = fmt.Println("No orders are pending.")
 		} else {
 			err = c.printOrders(orders, orders)
