@@ -29,6 +29,7 @@ var (
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
 	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
+	jobs   = flag.Bool("jobs", false, "time only the jobs of keyholders and grants, by commands and in Go")
 	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; follower pays in Go through one, new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
 )
 
@@ -54,7 +55,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	t, heads := &table{cells: map[string][]string{}}, strings.Split(cmp.Or(*rows, *sizes), ",")
+	if *jobs {
+		heads = []string{"The command line", "Go"}
+	}
 	for i, head := range heads {
+		if r := (&run{ctx: ctx, wallets: "10", table: t}); *jobs {
+			r.onDevnet(func() { r.jobs(head == "Go") })
+			continue
+		}
 		r, size := &run{ctx: ctx, wallets: head, table: t}, must.Get(strconv.Atoi(head))
 		if *rows == "" {
 			heads[i] += " wallets"
