@@ -1,7 +1,9 @@
 package api
 
 import (
+	"encoding/hex"
 	"fmt"
+	"strconv"
 
 	"harbor.example/kestrel/chain"
 )
@@ -27,8 +29,14 @@ type Coverage struct {
 
 const coverageFormat = "chain=%s fork=%d first=%d final=%d height=%d cut_off=%t"
 
+// String writes coverageFormat by hand, since every answer has it.
 func (c Coverage) String() string {
-	return fmt.Sprintf(coverageFormat, c.ChainID, c.Fork, c.FirstHeight, c.FinalHeight, c.Height, c.CutOff)
+	text := hex.AppendEncode(append(make([]byte, 0, 192), "chain="...), c.ChainID[:])
+	text = strconv.AppendUint(append(text, " fork="...), uint64(c.Fork), 10)
+	text = strconv.AppendUint(append(text, " first="...), uint64(c.FirstHeight), 10)
+	text = strconv.AppendUint(append(text, " final="...), uint64(c.FinalHeight), 10)
+	text = strconv.AppendUint(append(text, " height="...), uint64(c.Height), 10)
+	return string(strconv.AppendBool(append(text, " cut_off="...), c.CutOff))
 }
 
 // ParseCoverage reads the value of a CoverageHeader.

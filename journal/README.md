@@ -105,6 +105,7 @@ These twelve decisions shaped Kestrel most.
 
 ## Answers and wallets
 
+- [a-crowd-at-a-follower](a-crowd-at-a-follower.md): limits that follow the role, and what 50,000 waiting calls cost.
 - [exporting-exactly-once](exporting-exactly-once.md): the cursor is saved in one step with the rows.
 - [one-feed-of-postings](one-feed-of-postings.md): one rule for every row, proved by whole batches.
 - [receipts](receipts.md): an index that a reset does not touch.

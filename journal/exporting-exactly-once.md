@@ -17,3 +17,16 @@ Two mistakes were caught on paper, and each has its case in the test. With one n
 ## The columns
 
 Addresses and IDs are 32 bytes and not hex, which would double them before compression. Amounts are unsigned 64 bits, since a supply may reach 2⁶⁴−1, so PostgreSQL needs `numeric`.
+
+## Speed
+
+`bench/export`, on an idle virtual machine, with eight cores for the node and four for the export. A tenth of the postings are opening balances.
+
+| Postings a second | 1.1 million | 11 million |
+|---|---|---|
+| To Parquet, three runs | 1.06 to 1.15 million | 1.61 to 1.66 million |
+| Its core-seconds; its memory | 1.5; 220 to 232 MB | 11.7; 279 to 294 MB |
+| To PostgreSQL 15, one run | 234,000 | |
+| JSON, through `curl` and a shell loop, one run | 118,000 | 155,000 |
+
+The first build met the targets of 500,000 and 100,000, so nothing was tuned. Downloading, working out postings and encoding run on three goroutines. The first shell loop counted rows with `grep -o`, and did not finish. It now uses `tr`.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,15 @@ func (n *node) listen(ctx context.Context) (err error) {
 	n.log.Info("node starting", "key", n.home.Identity(), "chain", n.chainID,
 		"peers", peers, "api", "http://"+clients.Addr().String(), "anchor", api.RedactList(config.Anchor.URL))
 	return nil
+}
+
+func apiLimits(set home.LimitsConfig) httpapi.Limits {
+	rates := cmp.Or(set.Rates, new(home.Rates))
+	return httpapi.Limits{
+		Waiters: httpapi.WaitersAmong(set.APIConnections), Streams: httpapi.StreamsAmong(set.APIConnections), Cores: set.APICores,
+		PostsPerSecond: rates.Posts, LookupsPerSecond: rates.Lookups, BlocksPerSecond: rates.Blocks,
+		BalancesPerSecond: rates.Balances, ProofsPerSecond: rates.Proofs, ReportsPerSecond: rates.Pages,
+	}
 }
 
 // listenForPeers returns where it listens, for the log.

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/keywatch"
 	"harbor.example/kestrel/internal/replica/wallclock"
 )
@@ -99,6 +100,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.well.Store(l.hasSigner && l.replica.Well())
 		l.history.SetState(state)
 		l.contact.SetKeyRetired(isRetired)
+		l.contact.SetOnlyFollows(l.replica.Tree.Role() == follow.Follower && !l.hasSigner) // a standby may have to vote at any moment
 		anchorKeys, _ := l.replica.Poll.Freshness.Keys()
 		l.contact.SetHandovers(anchorKeys.Handovers)
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())

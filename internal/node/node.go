@@ -178,13 +178,12 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.watchIndex(ctx) })
 	n.tasks.Go(func() error { n.gate.Follow(ctx, registry{n}); return nil })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
-	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(), Certificate: n.certificate,
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
-		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},
+		Limits:   apiLimits(n.home.Config.Limits),
 		Sentries: n.home.Config.Peers.Sentries(), Accounts: n.home.OpenAccounts, Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group, Leased: door.leased,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {

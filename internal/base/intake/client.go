@@ -67,6 +67,11 @@ func ClientOf(r *http.Request) Client {
 	return Client{l.source, 1, l}
 }
 
+// IsFileless reports that the call has one of the Server's further places, and so keeps no connection out however long it lasts.
+func (c Client) IsFileless() bool {
+	return c.link != nil && c.link.hold.quota == c.link.server.fileless
+}
+
 // Relay names the client in a request that is passed to a server with Relayed.
 func (c Client) Relay(header http.Header) {
 	header.Set(relayHeader, fmt.Sprintf("%g %s", c.Weight, c.Source))

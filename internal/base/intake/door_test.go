@@ -34,6 +34,10 @@ type doorway struct {
 }
 
 func openDoorway(t *testing.T, need Need, proxies ...string) *doorway {
+	return openDoorwayOf(t, &Server{Connections: 8}, need, proxies...)
+}
+
+func openDoorwayOf(t *testing.T, limits *Server, need Need, proxies ...string) *doorway {
 	d := &doorway{T: t, dir: t.TempDir(), list: apikey.List{Version: 1}, client: dial.HTTP()}
 	d.shop, d.operator = d.list.Add(apikey.Key{Name: "shop", Share: 5}), d.list.Add(apikey.Key{Name: "ops", Share: 1, Operator: true})
 	d.saveKeys()
@@ -41,7 +45,7 @@ func openDoorway(t *testing.T, need Need, proxies ...string) *doorway {
 	dial.Trust(d.client, roots)
 	d.roots = roots
 	log, plain := slog.New(slog.DiscardHandler), must.Get(Listen("tcp", "127.0.0.1:0"))
-	d.server = &Server{Connections: 8, OperatorPaths: []string{"/metrics", "/{$}", "/ui/{file}"}, Log: log, Door: Door{
+	d.server = &Server{Connections: limits.Connections, Fileless: limits.Fileless, OperatorPaths: []string{"/metrics", "/{$}", "/ui/{file}"}, Log: log, Door: Door{
 		Proxies: must.Get(ParseProxies(proxies)),
 		Gate:    must.Get(OpenGate(t.Context(), need, d.keysPath(), apikey.Memory{}, log)),
 		Secure:  must.Get(ListenTLS(t.Context(), "127.0.0.1:0", certificate, key, log)),

@@ -24,6 +24,11 @@ func Affordable(connections int) int {
 	return affordable(connections, openFileLimit(), cmp.Or(MemoryLimit(), math.MaxUint64))
 }
 
+// Fileless returns by how much only the open files have lowered it.
+func Fileless(connections int) int {
+	return affordable(connections, math.MaxUint64, cmp.Or(MemoryLimit(), math.MaxUint64)) - Affordable(connections)
+}
+
 // MemoryLimit returns the bytes that the machine or the container has, or 0 if neither can be read.
 func MemoryLimit() uint64 {
 	if least := leastMemory(memlimit.FromSystem, memlimit.FromCgroup); least < math.MaxUint64 {

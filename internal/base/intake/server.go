@@ -46,6 +46,8 @@ func (d Door) Close() {
 type Server struct {
 	Door
 	Connections int
+	// Fileless are further places, which only calls over HTTP/2 can take, since those need no open file.
+	Fileless int
 	// Relayed says that only trusted servers can reach the listener, and that they name each client with Relay.
 	Relayed bool
 	// OperatorPaths are the patterns of the calls that the Gate may keep private. KeylessPaths have a guard of their own.
@@ -56,18 +58,18 @@ type Server struct {
 	Refuse func(http.ResponseWriter, *http.Request, *api.Error)
 	Log    *slog.Logger
 
-	open, spare *Quota
-	links       sync.Map // from net.Conn to *link
-	idle        idleLinks
-	mu          sync.Mutex
-	refusals    map[string]uint64
-	logged      map[string]time.Time
+	open, spare, fileless *Quota
+	links                 sync.Map // from net.Conn to *link
+	idle                  idleLinks
+	mu                    sync.Mutex
+	refusals              map[string]uint64
+	logged                map[string]time.Time
 }
 
 // Serve answers on listener until ctx ends, and then returns nil. Requests' contexts end with it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	s.open, s.spare = NewQuota(int64(s.Connections), "connections"), NewQuota(spareConnections, "spare connections")
-	s.spare.revolving = true
+	s.spare.revolving, s.fileless = true, NewQuota(int64(s.Fileless), "calls over HTTP/2")
 	server := &http.Server{
 		Handler:           s.guard(handler),
 		ReadHeaderTimeout: 5 * time.Second,
@@ -116,15 +118,23 @@ func (s *Server) enter(ctx context.Context, l *link) context.Context {
 	if l.proxy {
 		client.Weight = proxyWeight
 	}
-	if s.open.Used() >= s.open.limit {
+	if !s.fitsFileless(l) && s.open.Used() >= s.open.limit {
 		s.idle.closeStalest()
 	}
 	s.seat(l, client)
 	return context.WithValue(ctx, linkKey{}, l)
 }
 
+func (s *Server) fitsFileless(l *link) bool { return l.stream && s.fileless.Used() < s.fileless.limit }
+
 // seat gives a link a place in a client's share, or else a spare one.
 func (s *Server) seat(l *link, client Client) {
+	if s.fitsFileless(l) {
+		if hold, err := s.fileless.Take(client, 1); err == nil {
+			l.hold, l.spare = hold, false
+			return
+		}
+	}
 	hold, err := s.open.Take(client, 1)
 	if l.spare = err != nil; l.spare {
 		hold, _ = s.spare.Take(client, 1) // a revolving quota refuses nobody

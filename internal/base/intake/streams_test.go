@@ -82,3 +82,21 @@ func TestFramesAreNotTakenForLinesOfAHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamsTakeThePlacesThatOpenFilesDenyToConnections(t *testing.T) {
+	d := openDoorwayOf(t, &Server{Connections: 8, Fileless: 20}, NeedNone)
+	overHTTP1 := d.client
+	d.overOneConnection()
+	for i := range 20 + 6 {
+		if got := d.hold("https://" + d.secure).StatusCode; got != http.StatusOK {
+			t.Fatalf("stream %d got %d", i, got)
+		}
+		if used := d.server.open.Used(); used != int64(1+max(0, i-19)) {
+			t.Fatalf("%d streams take %d connections' places", i+1, used)
+		}
+	}
+	d.client = overHTTP1
+	if got := d.get("https://" + d.secure); got != "127.0.0.1" {
+		t.Errorf("the last connection got %s", got)
+	}
+}

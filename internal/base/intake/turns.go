@@ -9,8 +9,9 @@ import (
 // Turns lets a few calls work at once. Sources with calls waiting take turns, so
 // a call waits for no more of another source's than that one's weight, however many it has sent.
 type Turns struct {
-	mu   sync.Mutex
-	free int
+	mu sync.Mutex
+	// free is below zero while more are working than a Resize allows.
+	atOnce, free int
 	// round has the queues in the order that they are served.
 	round  list.List
 	queues map[Source]*queue
@@ -26,13 +27,15 @@ type queue struct {
 }
 
 // NewTurns returns turns for atOnce calls.
-func NewTurns(atOnce int) *Turns { return &Turns{free: atOnce, queues: map[Source]*queue{}} }
+func NewTurns(atOnce int) *Turns {
+	return &Turns{atOnce: atOnce, free: atOnce, queues: map[Source]*queue{}}
+}
 
 // TryEnter takes a turn if one is free. Leave must follow.
 func (t *Turns) TryEnter() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.free == 0 {
+	if t.free <= 0 {
 		return false
 	}
 	t.free--
@@ -43,7 +46,7 @@ func (t *Turns) TryEnter() bool {
 func (t *Turns) Busy() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.free == 0
+	return t.free <= 0
 }
 
 // Enter waits for a turn until ctx ends. Unless it fails, Leave must follow.
@@ -84,17 +87,28 @@ func (t *Turns) Enter(ctx context.Context, client Client) error {
 func (t *Turns) Leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	next := t.round.Front()
-	if next == nil {
-		t.free++
-		return
+	t.free++
+	t.serve()
+}
+
+// Resize changes how many calls work at once. Those that have a turn keep it.
+func (t *Turns) Resize(atOnce int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.atOnce, t.free = atOnce, t.free+atOnce-t.atOnce
+	t.serve()
+}
+
+func (t *Turns) serve() {
+	for ; t.free > 0 && t.round.Len() > 0; t.free-- {
+		next := t.round.Front()
+		q := next.Value.(*queue)
+		if q.run++; q.run >= q.weight {
+			q.run = 0
+			t.round.MoveToBack(next)
+		}
+		close(t.dequeue(q, q.waiting.Front()))
 	}
-	q := next.Value.(*queue)
-	if q.run++; q.run >= q.weight {
-		q.run = 0
-		t.round.MoveToBack(next)
-	}
-	close(t.dequeue(q, q.waiting.Front()))
 }
 
 func (t *Turns) dequeue(q *queue, place *list.Element) chan struct{} {

@@ -85,8 +85,30 @@ type ArchiveConfig struct {
 
 // LimitsConfig is the [limits] table.
 type LimitsConfig struct {
-	Guests         int `toml:"guests" comment:"The most links to accept from nodes that are neither validators nor extra peers."`
-	APIConnections int `toml:"api_connections" comment:"The most open connections to the HTTP API. Five in six may wait for a receipt."`
+	Guests         int    `toml:"guests" comment:"The most links to accept from nodes that are neither validators nor extra peers."`
+	APIConnections int    `toml:"api_connections" comment:"The most open connections to the HTTP API. Five in six may wait for a receipt."`
+	APICores       int    `toml:"api_cores,omitempty" comment:"How many cores one kind of call may keep busy. The default is all of a follower's, and half of a validator's."`
+	Rates          *Rates `toml:"rates,omitempty"`
+}
+
+// Rates is the [limits.rates] table, in calls a second. One that is left out follows limits.api_cores.
+type Rates struct {
+	Posts    int `toml:"posts,omitempty"`
+	Lookups  int `toml:"lookups,omitempty"`
+	Blocks   int `toml:"blocks,omitempty"`
+	Balances int `toml:"balances,omitempty"`
+	Proofs   int `toml:"proofs,omitempty"`
+	Pages    int `toml:"pages,omitempty"`
+}
+
+func (r *Rates) check(c *tomlfile.Checker) {
+	if r == nil {
+		return
+	}
+	rates := []int{r.Posts, r.Lookups, r.Blocks, r.Balances, r.Proofs, r.Pages}
+	for i, name := range []string{"posts", "lookups", "blocks", "balances", "proofs", "pages"} {
+		tomlfile.Between(c, "limits.rates."+name, rates[i], 0, 1<<30)
+	}
 }
 
 // LogConfig is the [log] table.
@@ -164,6 +186,8 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	c.That(f.Archive.Keep || len(f.Archive.Sources) == 0, "archive.sources", "has no effect unless archive.keep is true")
 	tomlfile.Between(c, "limits.guests", f.Limits.Guests, 0, 4096)
 	tomlfile.Between(c, "limits.api_connections", f.Limits.APIConnections, 1, 1<<20)
+	tomlfile.Between(c, "limits.api_cores", f.Limits.APICores, 0, 4096)
+	f.Limits.Rates.check(c)
 	f.Log.Check(c)
 }
 

@@ -94,9 +94,8 @@ type server struct {
 	// summary is the history's, unless the node is still loading.
 	summary func() history.Chain
 
-	// Each kind of call has a lane of its own, so a storm of one leaves the others alone.
-	lookups, payments, blocks, balances, proofs, reports, postings, feeds, scrapes, probes *lane
-	waiters, streams, uploads, downloads                                                   *intake.Quota
+	*lanes
+	waiters, streams, uploads, downloads *intake.Quota
 
 	room       room
 	company    company
@@ -199,24 +198,14 @@ func Loading(genesis *chain.Genesis, metrics http.Handler, contact *Contact) htt
 }
 
 func newServer(ctx context.Context, cfg Config) *server {
-	cfg.Limits = cfg.Limits.withDefaults()
 	cfg.Contact = cmp.Or(cfg.Contact, NewContact())
 	if cfg.Now == nil {
 		cfg.Now = func() chain.Time { return chain.TimeOf(time.Now()) }
 	}
-	limits := cfg.Limits
+	limits := cfg.Limits.withDefaults(false)
 	s := &server{
 		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), life: ctx, past: archive.Joined{Recent: cfg.History},
-		lookups:   newLane("lookups", limits.LookupsPerSecond, 2*limits.Workers),
-		payments:  newLane("payment posts", limits.PostsPerSecond, limits.Workers),
-		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
-		balances:  newLane("proofs of balances", limits.BalancesPerSecond, limits.Workers),
-		proofs:    newLane("proofs of payments", limits.ProofsPerSecond, limits.Workers),
-		reports:   newLane("pages and reports", limits.ReportsPerSecond, limits.Workers),
-		postings:  newLane("pages of postings", limits.ReportsPerSecond, limits.Workers),
-		feeds:     newLane("payment events", limits.LookupsPerSecond, limits.Workers),
-		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 4),
-		probes:    newLane("health checks", probesPerSecond, 1),
+		lanes:     newLanes(cfg.Limits),
 		waiters:   intake.NewQuota(int64(limits.Waiters), "calls that wait"),
 		streams:   intake.NewQuota(int64(limits.Streams), "event streams"),
 		uploads:   intake.NewQuota(limits.UploadBytes, "bytes of posted payments"),
@@ -278,6 +267,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.date(w, chain.TimeOf(started))
+	s.fit(s.Contact.onlyFollows.Load())
 	err := cmp.Or(route.lane.pace(r.Context(), c.client), s.cover(c), c.readQuery(route.path))
 	switch {
 	case err != nil:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -36,10 +37,14 @@ type call struct {
 	seen   history.Chain
 	// repeats says that the call is in whenSteady.
 	repeats bool
+	// patience is how long it may wait for a worker, if that is over maxQueued.
+	patience time.Duration
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
-func (c *call) work(f func() error) error { return c.lane.work(c.r.Context(), c.client, f) }
+func (c *call) work(f func() error) error {
+	return c.lane.workWithin(c.r.Context(), c.client, max(maxQueued, c.patience), f)
+}
 
 // answer works out a value and sends it as JSON.
 func (c *call) answer(compute func() (any, error)) error {

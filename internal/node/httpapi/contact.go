@@ -16,7 +16,7 @@ type Contact struct {
 	// anchorHeard is in Unix milliseconds.
 	anchorHeard                        atomic.Int64
 	keyInUse, otherRelease, keyRetired atomic.Bool
-	noRoom                             atomic.Bool
+	noRoom, onlyFollows                atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 	handovers  atomic.Value
@@ -38,6 +38,9 @@ func (c *Contact) SetKeyInUse(inUse bool) { c.keyInUse.Store(inUse) }
 
 // SetOtherRelease notes whether a peer refuses this node's protocol.
 func (c *Contact) SetOtherRelease(refused bool) { c.otherRelease.Store(refused) }
+
+// SetOnlyFollows notes whether no vote passes through the node, or soon may.
+func (c *Contact) SetOnlyFollows(only bool) { c.onlyFollows.Store(only) }
 
 // SetKeyRetired notes whether the node's log ends under a key that the anchor has replaced.
 func (c *Contact) SetKeyRetired(retired bool) { c.keyRetired.Store(retired) }

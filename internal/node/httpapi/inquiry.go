@@ -32,6 +32,9 @@ func (c *call) wish() (wish, error) {
 		return wish{}, err
 	}
 	timeout, badTimeout := parseTimeout(c.query("timeout"))
+	if status != "" && c.server.onlyFollows.Load() {
+		c.patience = min(timeout, maxPatience)
+	}
 	proof, badProof := c.flag("proof")
 	headers, badHeaders := c.count("headers", math.MaxInt, maxPage)
 	return wish{chain.Status(status), timeout, proof, headers}, cmp.Or(badTimeout, badProof, badHeaders)
@@ -93,11 +96,11 @@ func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
 	if err := s.whenSteady(c, look); err != nil || done {
 		return err
 	}
-	hold, err := s.waiters.Take(c.client, 1)
+	release, err := s.startWaiting(c)
 	if err != nil {
 		return err
 	}
-	defer hold.Release()
+	defer release()
 	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
@@ -118,6 +121,15 @@ func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
 			return err
 		}
 	}
+}
+
+// startWaiting counts a call among those that wait, if its connection is one that others could want.
+func (s *server) startWaiting(c *call) (release func(), err error) {
+	if c.client.IsFileless() {
+		return func() {}, nil
+	}
+	hold, err := s.waiters.Take(c.client, 1)
+	return hold.Release, err
 }
 
 // sit waits in the room for news. There is none if the time is up.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -165,4 +166,63 @@ func TestTheCacheKeepsTheNewestThatFit(t *testing.T) {
 	if c.put(key(9), 9, 1<<20); len(c.items) != 1 || c.get(key(9)) != 9 {
 		t.Errorf("after a large one it holds %v", c.items)
 	}
+}
+
+func TestLimitsFollowTheMachineTheRoleAndTheSettings(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	for _, c := range []struct {
+		set                     Limits
+		onlyFollows             bool
+		workers, posts, lookups int
+	}{
+		{Limits{}, false, 4, 24_000, 40_000},
+		{Limits{}, true, 8, unlimited, unlimited},
+		{Limits{Cores: 2}, true, 2, 12_000, 20_000},
+		{Limits{Cores: 6}, false, 6, 36_000, 60_000},
+		{Limits{Cores: 64}, false, 8, unlimited, unlimited},
+		{Limits{PostsPerSecond: 7}, true, 8, 7, unlimited},
+	} {
+		if got := c.set.withDefaults(c.onlyFollows); got.Workers != c.workers || got.PostsPerSecond != c.posts || got.LookupsPerSecond != c.lookups {
+			t.Errorf("%+v gives %+v", c, got)
+		}
+	}
+}
+
+func TestAFollowerThatGetsASeatHasAValidatorsLimitsAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	n := newTestNode(t)
+	for _, onlyFollows := range []bool{false, true, false} {
+		n.server.Contact.SetOnlyFollows(onlyFollows)
+		get[api.Status](n, "/v1/status")
+		posts, workers := n.server.payments, 0
+		for posts.workers.TryEnter() {
+			workers++
+		}
+		if limiter := posts.rate.Load(); onlyFollows && (workers != 4 || limiter != nil) || !onlyFollows && (workers != 2 || limiter.Limit() != 12_000) {
+			t.Errorf("with onlyFollows %t, posts have %d workers and the rate %v", onlyFollows, workers, limiter)
+		}
+		for range workers {
+			posts.workers.Leave()
+		}
+	}
+}
+
+func TestOnlyACallThatWaitsAtAFollowerQueuesForItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{lanes: newLanes(Limits{Workers: 1})}
+		s.payments.workers.TryEnter()
+		for _, c := range []struct {
+			onlyFollows bool
+			query       string
+			queues      time.Duration
+		}{{false, "wait=final&timeout=9s", maxQueued}, {true, "timeout=9s", maxQueued}, {true, "wait=final&timeout=9s", 9 * time.Second}, {true, "wait=final&timeout=5m", maxPatience}} {
+			s.fit(c.onlyFollows)
+			post, began := &call{server: s, lane: s.payments, r: httptest.NewRequest(http.MethodPost, "/v1/payments?"+c.query, nil)}, time.Now()
+			must.Pass(t, post.readQuery("/v1/payments"))
+			must.Get(post.wish())
+			if err := post.work(func() error { return nil }); err == nil || time.Since(began) != c.queues {
+				t.Errorf("%+v gives %v after %s", c, err, time.Since(began))
+			}
+		}
+	})
 }

@@ -19,11 +19,11 @@ func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes
 		return err
 	}
 	defer memory.Release()
-	hold, err := s.waiters.Take(c.client, 1)
+	release, err := s.startWaiting(c)
 	if err != nil {
 		return err
 	}
-	defer hold.Release()
+	defer release()
 	began, first := s.Now(), s.summary()
 	timeout := time.After(api.NewSenderHoldAt(s.Pool.BlockInterval()))
 	for seen := first; ; seen = s.summary() {

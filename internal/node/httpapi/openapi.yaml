@@ -1687,6 +1687,11 @@ components:
             shedding: {type: boolean, description: The node deletes history that it was set to retain.}
             paused: {type: boolean, description: It takes and proposes no new payments.}
             full: {type: boolean, description: "It stores no batches, and so falls behind."}
+        api:
+          type: object
+          properties:
+            cores: {type: integer, description: How many cores the calls of one kind may keep busy.}
+            posts_per_second: {type: integer, description: It is left out if only the cores bound it.}
         memory:
           type: object
           properties:

@@ -82,6 +82,7 @@ type Overview struct {
 	LastFailure  chain.Time   `json:"last_failure"`
 	IndexDamaged bool         `json:"index_damaged"`
 	Memory       MemoryStatus `json:"memory"`
+	API          APIStatus    `json:"api"`
 	// CertificateEnds is 0 unless the API serves TLS.
 	CertificateEnds    chain.Time `json:"certificate_ends,omitempty"`
 	certificateOverdue bool
@@ -119,7 +120,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o := seen.overview
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
-	o.Memory, o.Archive = s.memoryStatus(), s.archiveStatus()
+	o.Memory, o.Archive, o.API = s.memoryStatus(), s.archiveStatus(), s.apiStatus()
 	if s.Certificate != nil {
 		c := s.Certificate()
 		o.CertificateEnds, o.certificateOverdue = c.Ends, c.Overdue

@@ -18,10 +18,11 @@ const (
 func NewLoop(connections int, door intake.Door, log *slog.Logger) *intake.Server {
 	affordable := intake.Affordable(connections)
 	if affordable < connections {
-		log.Warn("the limit on open files, or the memory, allows fewer clients than limits.api_connections", "connections", affordable)
+		log.Warn("the limit on open files, or the memory, allows fewer clients than limits.api_connections", "connections", affordable,
+			"further_calls_over_http2", intake.Fileless(connections))
 	}
 	return &intake.Server{
-		Connections: affordable, Door: door, OperatorPaths: operatorPaths, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
+		Connections: affordable, Fileless: intake.Fileless(connections), Door: door, OperatorPaths: operatorPaths, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
 		Refuse: func(w http.ResponseWriter, r *http.Request, refusal *api.Error) { (&call{w: w, r: r}).fail(refusal) },
 	}
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
 )
@@ -69,14 +71,32 @@ const (
 	stampRecord
 )
 
+// These are kept off the stack, which each of a crowd of waiting calls would grow for its one payment (journal/a-crowd-at-a-follower.md).
+type (
+	queryRoom struct {
+		own   [window / 2]query
+		stops [window]query
+	}
+	senderRoom struct {
+		senders  [window / 2]chain.Key
+		indexes  [window / 2]int
+		accounts [window / 2]chain.Account
+	}
+)
+
+var (
+	queryRooms  = sync.Pool{New: func() any { return new(queryRoom) }}
+	senderRooms = sync.Pool{New: func() any { return new(senderRoom) }}
+)
+
 // lookUp asks the table about a window of payments together. senders has their accounts in the state, and payment gives the indexes.
 func (r *recentOrders) lookUp(senders []chain.Account, payment func(i int) (p *chain.Payment, sender int)) {
 	if r.table == nil {
 		return
 	}
-	var own [window / 2]query
-	var stops [window]query
-	orders, ends := own[:0], stops[:0]
+	room := queryRooms.Get().(*queryRoom)
+	defer queryRooms.Put(room)
+	orders, ends := room.own[:0], room.stops[:0]
 	for i := range senders {
 		p, sender := payment(i)
 		if sender != absent && p.Attached != nil {
@@ -176,15 +196,15 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 	if s.standIn != nil {
 		return s.standIn.readStandings(payments, into)
 	}
-	var senders [window]chain.Key
-	var indexes [window]int
+	room := senderRooms.Get().(*senderRoom)
+	defer senderRooms.Put(room)
+	senders, indexes, accounts := room.senders[:], room.indexes[:], room.accounts[:]
 	for i, p := range payments {
 		senders[i], indexes[i] = p.From, absent
 	}
 	s.findRest(senders[:len(payments)], indexes[:len(payments)])
 	orders := recentOrders{table: s.orders}
-	var accounts [window / 2]chain.Account
-	s.accounts.gather(indexes[:len(payments)], accounts[:])
+	s.accounts.gather(indexes[:len(payments)], accounts)
 	orders.lookUp(accounts[:len(payments)], func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
 	var onlooker *Execution
 	for i, p := range payments {
