@@ -38,7 +38,7 @@ Every change redraws the seeds, so a failure that few seeds have will still reac
 
 | Kind | Failure | Cause | Mend |
 |---|---|---|---|
-| `-outages`, 2 of about 90 | A healed quorum made no block for 10 s. | The simulator's. It brought some nodes back and took others away, and within 2 s the anchor suspended those that were back, for their outage. The rest were no quorum of that set, so nothing was promised. | The absent nodes then return, and the clocks start again. `seed-500002-outages.toml` has it. |
+| `-outages`, 2 of about 90 | A healed quorum made no block for 10 s. | The simulator's. It brought some nodes back and took others away, and within 2 s the anchor suspended those that were back, for their outage. The rest were no quorum of that set, so nothing was promised. | The absent nodes then return, and the clocks start again. `seed-500002-outages.toml` has it. `TestAChainGoesOnIfOneValidatorDiesAsAnotherIsSuspendedAndReturns` holds such a chain to the limit of a rescue. |
 
 ## The test of 1,000 validators no longer ends in time
 

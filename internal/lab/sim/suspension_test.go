@@ -106,6 +106,21 @@ func TestValidatorsThatDieOneByOneCostNoReset(t *testing.T) {
 	})
 }
 
+// The anchor still counts on the second validator, so its list leaves no quorum.
+func TestAChainGoesOnIfOneValidatorDiesAsAnotherIsSuspendedAndReturns(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	playWithGroup(t, 3, 3, ofValidators(4), func(w *world, _ *anchorGroup) {
+		w.suspendSoon()
+		w.lose(w.nodes[0])
+		w.within(chain.MinSuspendAfter+commitLimit, "it is listed", func() bool { return len(w.members.listed) > 0 })
+		w.nodes[0].start()
+		w.runFor(w.dice.span(0, 3*time.Second))
+		w.lose(w.nodes[1])
+		w.finalizePayment(rescueLimit)
+	})
+}
+
 func TestTheDefaultSuspendsADeadValidatorAfterFiveMinutes(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
