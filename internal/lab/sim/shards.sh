@@ -23,7 +23,7 @@ export -f one
 
 # These run their cases with inParts, and get so many processes.
 declare -A parts=(
-	[TestSeeds]=13 [TestSeedsThatOnceFailed]=8 [TestRoundSkewHaltsTheChain]=4
+	[TestSeeds]=14 [TestSeedsThatOnceFailed]=8 [TestRoundSkewHaltsTheChain]=4
 	[TestABurstAndAFloodDoNotStallAThinGraph]=4 [TestAFloodDoesNotStallAThinGraph]=4
 )
 # The longest start first, or the run would end with one of them alone. Those with one long case come before all, and get the cores first.
