@@ -13,5 +13,6 @@ const (
 	CodeBadDeposit      Code = "bad_deposit"
 	CodeDepositConflict Code = "deposit_conflict"
 	CodeDepositTooOld   Code = "deposit_too_old"
+	CodeChainOpen       Code = "chain_open"
 	CodeEscrowClosed    Code = "escrow_closed"
 )

@@ -35,6 +35,7 @@ const (
 	CodeGone             Code = "gone"           // the node no longer has that history
 	CodeVersionNeeded    Code = "version_needed" // a caller from before fees could change would misread the answer
 	CodeWrongChain       Code = "wrong_chain"
+	CodeChainClosed      Code = "chain_closed"
 	CodeTooLarge         Code = "too_large"
 	CodeOverloaded       Code = "overloaded"
 	CodeInternal         Code = "internal"
@@ -66,6 +67,7 @@ var StatusOf = map[Code]int{
 	CodeGone:             http.StatusGone,
 	CodeVersionNeeded:    http.StatusUnprocessableEntity,
 	CodeWrongChain:       http.StatusMisdirectedRequest,
+	CodeChainClosed:      http.StatusConflict,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeInternal:         http.StatusInternalServerError,

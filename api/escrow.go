@@ -65,6 +65,10 @@ type Escrow struct {
 	OutflowRoom uint64 `json:"outflow_room,string"`
 	// Floor is the highest deposit that the anchor has forgotten.
 	Floor DepositRank `json:"floor,omitzero"`
+	// Standstill says how near the chain is to closing. Once it has Closed, the supply stays as it was, and PaidOut adds up the payouts.
+	Standstill Standstill `json:"standstill,omitzero"`
+	Closed     *Closed    `json:"closed,omitempty"`
+	PaidOut    uint64     `json:"paid_out,string,omitempty"`
 }
 
 // Movements answers the anchor's GET /v1/movements with confirmed ones.

@@ -19,6 +19,9 @@ const (
 	// DefaultSuspendAfter outlasts a reboot, and MinSuspendAfter a change of the anchor's leader.
 	DefaultSuspendAfter = 5 * time.Minute
 	MinSuspendAfter     = 20 * time.Second
+	// DefaultCloseAfter leaves people a week to mend a chain, since nothing undoes a closing. MinCloseAfter is for tests.
+	DefaultCloseAfter = 7 * 24 * time.Hour
+	MinCloseAfter     = 10 * time.Second
 )
 
 // FirstProtocol is the protocol's version on a chain whose log names no other.
@@ -40,13 +43,15 @@ type Rules struct {
 	MaxOutflow uint64
 	// SuspendAfter is how long a validator may be unable to vote before the anchor suspends it. With 0 it suspends nobody.
 	SuspendAfter time.Duration
+	// CloseAfter is how long money may stand still before the anchor closes the chain, and pays out its escrow. With 0 it never does.
+	CloseAfter time.Duration
 }
 
 // Rules returns those that the chain starts with.
 func (g *Genesis) Rules() Rules {
 	return Rules{
 		LedgerRules: g.LedgerRules(), BlockInterval: g.BlockInterval, Epoch: g.Epoch,
-		MaxValidators: g.MaxValidators, Protocol: FirstProtocol, AnchorKey: g.Anchor, SuspendAfter: DefaultSuspendAfter,
+		MaxValidators: g.MaxValidators, Protocol: FirstProtocol, AnchorKey: g.Anchor, SuspendAfter: DefaultSuspendAfter, CloseAfter: DefaultCloseAfter,
 	}
 }
 
@@ -100,6 +105,7 @@ func (r *Rules) list() []rule {
 		ruleFor("escrow", &r.Escrow, strconv.ParseBool, "true or false"),
 		ruleFor("max_outflow", &r.MaxOutflow, parseUint, aNumber),
 		ruleFor("suspend_after", &r.SuspendAfter, time.ParseDuration, aDuration),
+		ruleFor("close_after", &r.CloseAfter, time.ParseDuration, aDuration),
 	)
 }
 
@@ -191,6 +197,8 @@ func (r Rules) checkAfter(before Rules) error {
 		return errors.New("escrow=true needs a max_outflow above 0, or no withdrawal could be claimed")
 	case r.SuspendAfter != 0 && r.SuspendAfter < MinSuspendAfter:
 		return fmt.Errorf("suspend_after is %s; want at least %s, or 0s to suspend nobody", r.SuspendAfter, MinSuspendAfter)
+	case r.CloseAfter != 0 && r.CloseAfter < MinCloseAfter:
+		return fmt.Errorf("close_after is %s; want at least %s, or 0s for a chain that never closes", r.CloseAfter, MinCloseAfter)
 	case r.AnchorKey.Forgeable():
 		return errors.New("anchor_key is one that anyone could sign for")
 	}

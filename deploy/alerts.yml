@@ -252,6 +252,12 @@ groups:
         annotations:
           summary: The node's key is suspended, and has not come back by itself.
           runbook: docs/runbook.md#a-validator-is-suspended
+      - alert: KestrelClosing
+        expr: kestrel_warning{code=~"closing_near|closed"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Money has stood still, and the anchor will close the chain for good, or has.
+          runbook: docs/runbook.md#the-chain-is-closing
       - alert: KestrelRestarting
         # A node may run for many minutes before it meets the damage that stops it.
         expr: >

@@ -94,6 +94,7 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkLedger()
 	a.checkYields()
 	a.checkEscrow()
+	a.checkClosing()
 	a.checkAccounts()
 	a.checkOrders()
 	a.checkOrderLists()

@@ -26,6 +26,8 @@ type Escrow struct {
 	Deposited [2]uint64  `json:"deposited"`
 	IDs       DepositIDs `json:"ids"`
 	Outflow   Outflow    `json:"outflow,omitempty"`
+	// Closing is in no summary, since those end at a proof.
+	Closing *Closing `json:"-"`
 }
 
 // A HeldMovement is one with the place and time of its entry, and the supply that it left.
@@ -99,6 +101,9 @@ func (e *Escrow) note(entry *Entry) {
 	// An orphan's payments may have spent any of these, since a restore can lose the entry that confirmed one.
 	if entry.ForkBlock != nil {
 		e.Due = e.Supply().Movements
+	}
+	if c := must.Get(entry.Closing()); c != nil {
+		e.close(c, entry)
 	}
 	switch step := must.Get(entry.EscrowStep()); {
 	case step == nil:

@@ -18,7 +18,7 @@ var ErrTooOld = errors.New("this program is too old for the anchor's log; upgrad
 type Kind string
 
 // understood lists the kinds that this release acts on.
-var understood = slices.Concat([]Kind{EscrowKind, FoundingKind, HandoverKind, SuspendedKind, RescueKind}, ruleKinds)
+var understood = slices.Concat([]Kind{EscrowKind, FoundingKind, HandoverKind, SuspendedKind, RescueKind, ClosedKind}, ruleKinds)
 
 // A Fact is hashed as bytes, so a release that does not know its kind can still check it and pass it on.
 type Fact struct {

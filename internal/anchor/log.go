@@ -113,7 +113,7 @@ func (l *Log) CheckExtension(v chain.Verifier, entries []Entry) ([]Entry, error)
 	if err := l.checkRun(entries); err != nil {
 		return nil, err
 	}
-	if err := l.checkEscrowSteps(entries); err != nil {
+	if err := cmp.Or(l.checkEscrowSteps(entries), checkClosing(l.Closing() != nil, entries)); err != nil {
 		return nil, err
 	}
 	if err := l.checkRuleSteps(v, entries); err != nil {
@@ -293,7 +293,7 @@ func (l *Log) Required() uint64 {
 // NextDeadline returns when the fork will next rise unless a proof comes first, or 0
 // if nothing that is posted could raise it. An overdue registration has done so already.
 func (l *Log) NextDeadline() chain.Time {
-	if l.Required() == l.Registrations() {
+	if l.Required() == l.Registrations() || l.Closing() != nil {
 		return 0
 	}
 	return l.Deadline(l.Required())

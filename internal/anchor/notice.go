@@ -41,9 +41,9 @@ func (l *Log) Bears(n *Notice) bool {
 	return count > max(l.First(), l.HandedOverAt()) && count <= l.Len() && l.HashAt(count) == n.After.Hash && len(l.Lineage().Within(count)) == len(l.Lineage())
 }
 
-// Awaits reports that a block is of the required fork, and past the checkpoint.
+// Awaits reports that a block is of the required fork, and past the checkpoint of an open chain.
 func (l *Log) Awaits(block chain.Header) bool {
-	return block.Fork == l.Fork() && block.Height > l.Checkpoint().Height
+	return block.Fork == l.Fork() && block.Height > l.Checkpoint().Height && l.Closing() == nil
 }
 
 // CheckNotice checks that the anchor signed a notice, and that its block could be this log's next checkpoint.

@@ -172,6 +172,9 @@ func (l *Log) unanchored(blocks []chain.Header) ([]chain.Header, error) {
 		}
 		return nil, nil
 	}
+	if l.Closing() != nil {
+		return nil, ErrClosed
+	}
 	if first.Fork != l.Fork() {
 		return nil, fmt.Errorf("%w: it is of fork %d, and the anchor requires fork %d", ErrWrongFork, first.Fork, l.Fork())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A roster is what the log says of keys, tokens, rules, the escrow and facts, apart from stakes.
@@ -15,14 +16,15 @@ type roster struct {
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
 	// records names the one signing record that each key may sign by. None is forgotten, or an older one would pass again.
-	records   map[chain.Key]chain.Hash
-	tokens    []chain.Hash
-	lineage   Lineage
-	facts     facts
-	book      rulebook
-	handovers []loggedHandover
-	escrow    Escrow
-	refusals  Refusals
+	records    map[chain.Key]chain.Hash
+	tokens     []chain.Hash
+	lineage    Lineage
+	facts      facts
+	book       rulebook
+	handovers  []loggedHandover
+	escrow     Escrow
+	refusals   Refusals
+	standstill *standstill
 	// suspensions are those of the newest fact, which the next registration brings.
 	suspensions Suspensions
 }
@@ -40,6 +42,7 @@ type rosterLists struct {
 	Escrow    *Escrow          `json:"escrow,omitempty"`
 	Refusals  *Refusals        `json:"refusals,omitempty"`
 	rulebook
+	Standstill *standstill `json:"standstill,omitempty"`
 }
 
 type listing struct {
@@ -53,6 +56,7 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
 		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{}, book: lists.rulebook, handovers: lists.Handovers,
 	}
+	r.standstill = lists.Standstill
 	if lists.Escrow != nil {
 		r.escrow = lists.Escrow.apart()
 	}
@@ -75,6 +79,7 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 func (r *roster) note(e *Entry, g *chain.Genesis) {
 	r.escrow.note(e)
 	r.refusals.note(e)
+	r.standstill = r.standstill.after(e, &r.escrow, release.Protocol(r.book.now(g).Protocol))
 	switch {
 	case e.IsRuleStep():
 		r.book = r.book.after(e, g)
@@ -126,7 +131,7 @@ func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarte
 
 func (r *roster) lists() rosterLists {
 	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list(), rulebook: r.book}
-	lists.Handovers = r.handovers
+	lists.Handovers, lists.Standstill = r.handovers, r.standstill
 	if r.escrow.IsOpen() {
 		lists.Escrow = new(r.escrow)
 	}

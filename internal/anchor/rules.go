@@ -237,11 +237,13 @@ func (l *Log) RulesOnceBegun(ids ...chain.Hash) chain.Rules {
 
 // Rules returns those that the changes which have begun put in force. Some take hold a little later: the ledger's with a batch,
 // the epoch as EpochLength says, and the largest set as SeatsAt says.
-func (l *Log) Rules() chain.Rules {
-	if l.book.inForce == nil {
-		return l.book.rules(l.genesis, 0)
+func (l *Log) Rules() chain.Rules { return l.book.now(l.genesis) }
+
+func (b *rulebook) now(g *chain.Genesis) chain.Rules {
+	if b.inForce == nil {
+		return b.rules(g, 0)
 	}
-	return *l.book.inForce
+	return *b.inForce
 }
 
 // LastRuleStep returns the index of the newest entry about the rules, or 0.

@@ -94,11 +94,17 @@ func (c *escrowCommand) Run(ctx context.Context) error {
 		return c.print(shownEscrow{Escrow: books})
 	}
 	return c.use(ctx, false, func(ctx context.Context, nodes *client.Client) error {
+		books, err := nodes.Escrow(ctx)
+		if err != nil {
+			return err
+		} else if books.Closed != nil { // no node need be left
+			return c.print(shownEscrow{Escrow: books})
+		}
 		supply, err := nodes.Supply(ctx)
 		if err != nil {
 			return err
 		}
-		books, err := nodes.Escrow(ctx)
+		books, err = nodes.Escrow(ctx)
 		if err != nil {
 			return err
 		}
@@ -113,6 +119,13 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	case e.Settled == 0:
 		fmt.Println("The escrow has not opened. It does so a few seconds after the rule escrow becomes true; see 'kestrel rules'.")
 		return nil
+	case e.Closed != nil:
+		fmt.Printf("The chain has closed at block %d, since %s. Each account is paid once, by 'kestrel wallet claim'.\n", e.Closed.Block.Height, e.Closed.Cause.Meaning())
+		rows := newTable()
+		rows.add("at the closing", number(e.Closed.Balance))
+		rows.add("paid out since", number(e.PaidOut))
+		rows.add("left", number(e.Closed.Balance-e.PaidOut))
+		return rows.Flush()
 	case !e.On:
 		fmt.Println("The rule escrow is false, so the anchor takes no deposit or claim.")
 	}
@@ -123,6 +136,7 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	rows.add("balance", number(e.Supply.Total))
 	rows.add("movements", fmt.Sprintf("%s confirmed, and %s more waiting", number(e.Supply.Movements), number(e.Unconfirmed)))
 	rows.add("may leave now", fmt.Sprintf("%s of %s an hour", number(e.OutflowRoom), number(e.MaxOutflow)))
+	addStandstill(rows, e.Standstill)
 	if floor := e.Floor; floor.Placed > 0 {
 		rows.add("forgotten up to", time.Unix(int64(floor.Placed), 0).UTC().Format(time.RFC3339))
 	} else if floor.ID != "" {
@@ -134,4 +148,10 @@ func (c *escrowCommand) print(e shownEscrow) error {
 		rows.add("final ledger", "not compared; give --genesis and --node to prove it")
 	}
 	return rows.Flush()
+}
+
+func addStandstill(rows table, s api.Standstill) {
+	if s.LastedMS > 0 {
+		rows.add("closes in", fmt.Sprintf("%s, since %s", (time.Duration(s.LeftMS)*time.Millisecond).Round(time.Second), s.Cause.Meaning()))
+	}
 }

@@ -38,7 +38,7 @@ type root struct {
 	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`
 	Rules    rulesCommand    `cmd:"" help:"Show the rules, and propose, approve or withdraw a change of them."`
 	Deposit  depositCommand  `cmd:"" help:"As the anchor's operator, credit an account with money that has come into the escrow."`
-	Escrow   escrowCommand   `cmd:"" help:"Show the escrow's books, and check the ledger's supply against them."`
+	Escrow   escrowCommands  `cmd:"" help:"Show the escrow's books, or write the proofs for a closed chain's claims."`
 	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
 	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, withdraw, and show balances, receipts and history."`
 	Export   exportCommand   `cmd:"" help:"Copy all final postings to Parquet files or PostgreSQL, each exactly once."`

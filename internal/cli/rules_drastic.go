@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -17,6 +18,7 @@ const (
 	leastSturdySet = 4
 	// leastBlocksPerEpoch leaves a registration time to be read, included and proved.
 	leastBlocksPerEpoch = 4
+	leastSafeCloseAfter = 24 * time.Hour
 )
 
 // drasticFlag guards against values that some chain could run on, but that would most likely stop this one's payments.
@@ -72,6 +74,8 @@ func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
 		danger = fmt.Sprintf("max_validators of %d lets one validator stop the chain", after.MaxValidators)
 	case after.Epoch < leastBlocksPerEpoch*after.BlockInterval && (after.Epoch < before.Epoch || after.BlockInterval > before.BlockInterval):
 		danger = fmt.Sprintf("with an epoch of %s and a block_interval of %s, any registration could bring a reset", after.Epoch, after.BlockInterval)
+	case after.CloseAfter != before.CloseAfter && after.CloseAfter != 0 && after.CloseAfter < leastSafeCloseAfter:
+		danger = fmt.Sprintf("with a close_after of %s, an outage could end the chain for good before anyone can mend it", after.CloseAfter)
 	default:
 		return nil
 	}

@@ -42,6 +42,10 @@ func (r *statusReport) print() error {
 	} else {
 		rows.add("nearest deadline", fmt.Sprintf("%s; %s not anchored", relative(o.Deadline, o.Now), count(o.Registrations-o.Anchored, "registration")))
 	}
+	if o.Closed != nil {
+		rows.add("closed", fmt.Sprintf("at block %d, since %s", o.Closed.Block.Height, o.Closed.Cause.Meaning()))
+	}
+	addStandstill(rows, o.Standstill)
 	rows.add("a reset now", fmt.Sprintf("would roll back %s and %s", count(o.UnanchoredBlocks(), "block"), count(o.UnanchoredPayments, "payment")))
 	if carry := o.Carry; carry != nil {
 		rows.add("carry", fmt.Sprintf("%d of %d orphaned batches", max(carry.Tip, carry.From)-carry.From, max(carry.Target, carry.Tip, carry.From)-carry.From))

@@ -18,7 +18,7 @@ type walletCommand struct {
 	ID         walletIDCommand         `cmd:"" name:"id" help:"Print an ID for a new order. Store it with the debt, and repeats pay once."`
 	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
 	Withdraw   walletWithdrawCommand   `cmd:"" help:"Take money out of the chain, and have the anchor pay it once that is final."`
-	Claim      walletClaimCommand      `cmd:"" help:"Have the anchor pay out the final withdrawals to an address. It needs no key."`
+	Claim      walletClaimCommand      `cmd:"" help:"Have the anchor pay out the final withdrawals to an address, or on a closed chain all of an account."`
 	Show       walletShowCommand       `cmd:"" help:"Show what has become of an order or a payroll."`
 	Pending    walletPendingCommand    `cmd:"" help:"List the orders whose outcome no command has printed, and the open payrolls."`
 	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`

@@ -70,28 +70,6 @@ func (c *walletWithdrawCommand) printWithdrawal(outcome shownOutcome, claimed ap
 	}{outcome, claimed}))
 }
 
-type walletClaimCommand struct {
-	Address *keys.Address `arg:"" optional:"" help:"Whom the withdrawals were to, if not the wallet's own address."`
-	walletFlags
-	chainFlags
-}
-
-func (c *walletClaimCommand) Run(ctx context.Context) error {
-	to, err := c.address(c.Address)
-	if err != nil {
-		return err
-	} else if to.IsExit() {
-		return errors.New("that is an exit; give the address that the withdrawal was to")
-	}
-	return c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
-		claimed, err := nodes.Claim(ctx, to)
-		if err != nil {
-			return err
-		}
-		return errors.Join(c.printClaim(claimed), heldBack(claimed))
-	})
-}
-
 func (f *walletFlags) printClaim(c api.Claimed) error {
 	switch {
 	case f.JSON:

@@ -7,8 +7,12 @@ import (
 	"slices"
 )
 
-// MaxProofBytes is the most that the records of one proof take.
-const MaxProofBytes = 2 << 20
+const (
+	// MaxProofBytes is the most that the records of one proof from a node take.
+	MaxProofBytes = 2 << 20
+	// MaxClaimBytes is the same for one from a disk, with which an account claims all of its holds.
+	MaxClaimBytes = 24 << 20
+)
 
 // ErrTooLarge means that a prefix has too many records for one proof. Longer prefixes have fewer.
 var ErrTooLarge = errors.New("too many records for one proof")
@@ -40,9 +44,12 @@ type Fork struct {
 }
 
 // Prove returns the proof for a prefix, which may be a whole key.
-func (t *Trie) Prove(prefix []byte) (Proof, error) {
+func (t *Trie) Prove(prefix []byte) (Proof, error) { return t.ProveWithin(prefix, MaxProofBytes) }
+
+// ProveWithin is Prove with another limit.
+func (t *Trie) ProveWithin(prefix []byte, room int) (Proof, error) {
 	found, path := t.descend(prefix)
-	if found.Sum().Bytes > MaxProofBytes {
+	if found.Sum().Bytes > uint64(room) {
 		return Proof{}, ErrTooLarge
 	}
 	return Proof{slices.Clone(prefix), found.Append(nil), path}, nil
@@ -50,7 +57,7 @@ func (t *Trie) Prove(prefix []byte) (Proof, error) {
 
 // Verify returns a trie that has the same records under the prefix as the one with a sum. Its other records mean nothing.
 func (p *Proof) Verify(whole Sum) (*Trie, error) {
-	if len(p.Prefix) > KeySize || len(p.Records) > MaxProofBytes {
+	if len(p.Prefix) > KeySize || len(p.Records) > MaxClaimBytes {
 		return nil, errors.New("a proof of records is too long")
 	}
 	part, err := Decode(p.Records)

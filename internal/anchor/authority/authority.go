@@ -34,6 +34,7 @@ type Authority struct {
 	admissions admissions
 	deposits   *deposits
 	movements  *movements
+	payouts    Payouts
 	petition   petition
 	echoed     map[chain.Key]echo
 	supplies   supplies
@@ -60,6 +61,7 @@ func (a *Authority) admit(added []anchor.Entry) error {
 		if err := a.deposits.note(&added[i]); err != nil {
 			return err
 		}
+		a.payouts.note(&added[i])
 		if e := &added[i]; e.Registration != nil {
 			a.admissions.admit(e.Registration)
 		} else if e.Epoch != nil {

@@ -151,5 +151,7 @@ func (a *Authority) isLate(now chain.Time, block *chain.Header) bool {
 	return now.Add(a.timing.overrun) >= a.timing.due && a.isDue(block.Cursor)
 }
 
-// MayFork is false while a fork would roll back a block that may be final.
-func (a *Authority) MayFork() bool { return a.announced == nil || !a.announced.Inherited }
+// MayFork is false while a fork would roll back a block that may be final, and on a closed chain.
+func (a *Authority) MayFork() bool {
+	return (a.announced == nil || !a.announced.Inherited) && a.log.Closing() == nil
+}

@@ -104,6 +104,8 @@ var errBacklog = &api.Error{Code: api.CodeOverloaded, Message: "too many movemen
 
 func (t *teller) mustBeOpen() error {
 	switch {
+	case t.escrow.Closing != nil:
+		return anchor.ErrClosed
 	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.RulesDue(t.now), t.opensEscrow):
 		return api.Refuse(api.CodeNotReady, "the change of rules that opens the escrow is about to begin")
 	case !t.log.Rules().Escrow:
@@ -138,7 +140,7 @@ func (t *teller) deposit(m chain.Movement) Result {
 		return Result{Err: api.Refuse(api.CodeDepositTooOld, "%q may have been credited or refused in a part of the log that the anchor has lost; only if your own records show that it is still owed, send it with a later date", m.ID)}
 	}
 	switch closed, _ := errors.AsType[*api.Error](t.mustBeOpen()); {
-	case closed != nil && closed.Temporary():
+	case closed != nil && (closed.Temporary() || closed == anchor.ErrClosed):
 		return Result{Err: closed}
 	case closed != nil:
 		return t.refuse(m, closed.Code, closed.Message)

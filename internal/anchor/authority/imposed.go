@@ -29,6 +29,9 @@ func (a *Authority) DraftRemoval(now chain.Time, key chain.Key) (*Change, error)
 
 // CheckEligible says why a key can never have stake, or returns nil.
 func (a *Authority) CheckEligible(key chain.Key) error {
+	if a.log.Closing() != nil {
+		return anchor.ErrClosed
+	}
 	if a.log.Removed(key) {
 		return fmt.Errorf("key %s %w", key, ErrRemoved)
 	}

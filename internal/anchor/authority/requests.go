@@ -81,7 +81,7 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 			a.supplies.note(a.log, r.Key, r.Supply)
 		}
 	}
-	if step := a.supplies.step(a.log); step != nil && !renews {
+	if step := a.supplies.step(a.log); step != nil && !renews && a.log.Closing() == nil {
 		entries = append(entries, step.Entry())
 	}
 	if renews {

@@ -29,6 +29,9 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 	if after.SuspendAfter != before.SuspendAfter && release.Protocol(after.Protocol) < release.Suspensions {
 		return nil, fmt.Errorf("suspend_after needs protocol %d; switch that on first, or in the same proposal", release.Suspensions)
 	}
+	if after.CloseAfter != before.CloseAfter && release.Protocol(after.Protocol) < release.Closings {
+		return nil, fmt.Errorf("close_after needs protocol %d; switch that on first, or in the same proposal", release.Closings)
+	}
 	change := a.log.NextRuleChange()
 	change.Set, change.NoticeMS = after.Since(before), noticeMS
 	if err := a.bringForward(&change, set, now); err != nil {

@@ -24,6 +24,8 @@ type Condition struct {
 	WantsLead bool `json:"wants_lead,omitempty"`
 	// LostReset is one that its machine has kept, and its log lacks.
 	LostReset *anchor.KeptReset `json:"lost_reset,omitempty"`
+	// LostClosing is the same for the entry that closed the chain.
+	LostClosing *anchor.Entry `json:"lost_closing,omitempty"`
 	// QuorumTrip is the round trip within which a quorum of validators reaches it, or 0 if it does not know.
 	QuorumTrip time.Duration `json:"quorum_trip,omitempty"`
 	Upkeep

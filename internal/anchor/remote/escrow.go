@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // Escrow returns the escrow's books.
@@ -36,4 +38,16 @@ func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit) (done
 func (c *Client) Claim(ctx context.Context, proof *chain.ExitProof) (claimed api.Claimed, err error) {
 	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/claims", body: proof}, &claimed)
 	return claimed, err
+}
+
+// PayOut has the anchor of a closed chain pay all of an account. It may be repeated.
+func (c *Client) PayOut(ctx context.Context, claim *tx.Claim) (paid api.PaidOut, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/payouts/claims", body: claim}, &paid)
+	return paid, err
+}
+
+// Payouts lists those after a cursor, which is "" at first.
+func (c *Client) Payouts(ctx context.Context, cursor string) (page api.Payouts, err error) {
+	err = c.do(ctx, call{path: "/v1/payouts?after=" + url.QueryEscape(cursor), lookUp: true}, &page)
+	return page, err
 }

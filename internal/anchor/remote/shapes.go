@@ -52,6 +52,9 @@ type Status struct {
 	Waiting string `json:"waiting,omitempty"`
 	// Stalled says why good proofs are not logged.
 	Stalled string `json:"stalled,omitempty"`
+	// Standstill says how near the chain is to closing, until it has Closed.
+	Standstill api.Standstill `json:"standstill,omitzero"`
+	Closed     *api.Closed    `json:"closed,omitempty"`
 	// Release is the anchor's build.
 	Release string `json:"release,omitempty"`
 	// Damage names an old file of the log that is missing or damaged.

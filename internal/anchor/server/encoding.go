@@ -33,6 +33,7 @@ var statusOf = map[api.Code]int{
 	api.CodeDepositConflict: http.StatusConflict,
 	api.CodeDepositTooOld:   http.StatusGone,
 	api.CodeEscrowClosed:    http.StatusConflict,
+	api.CodeChainOpen:       http.StatusConflict,
 	api.CodeBadDeposit:      http.StatusUnprocessableEntity,
 	api.CodeBadProof:        http.StatusUnprocessableEntity,
 	api.CodeProofsHeld:      http.StatusServiceUnavailable,

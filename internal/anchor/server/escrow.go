@@ -93,5 +93,7 @@ func escrowGauges(log *anchor.Log, now chain.Time, gauge func(name, help string,
 	escrow := log.Escrow()
 	gauge("escrow_balance", "The money in the escrow, or 0 until it opens.", float64(escrow.Supply().Total))
 	gauge("escrow_unsettled", "The deposits and claims that are not yet final in the ledger.", float64(escrow.Supply().Movements-escrow.Settled))
+	gauge("standstill_seconds", "How long money has stood still, of the close_after at which the chain closes.", float64(log.Standstill().LastedMS)/1000)
+	gauge("closed", "1 once the chain has closed.", map[bool]float64{true: 1}[log.Closing() != nil])
 	gauge("escrow_outflow_room", "How much more the cap lets out now.", float64(escrow.Outflow.Room(log.Rules().MaxOutflow, now)))
 }

@@ -281,6 +281,8 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, "/v1/movements", s.onceSigning(s.getMovements)},
 		{http.MethodPost, "/v1/deposits", s.onceSigning(s.forOperator(s.postDeposit))},
 		{http.MethodPost, claimsPath, s.onceCurrent(s.postClaim)},
+		{http.MethodGet, "/v1/payouts", s.onceSigning(s.getPayouts)},
+		{http.MethodPost, "/v1/payouts/claims", s.onceSigning(s.postPayout)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))

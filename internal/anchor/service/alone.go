@@ -16,9 +16,9 @@ type word struct {
 	checkpoint chain.Height
 }
 
-// isAlone reports that the operator's word stands in for the validators'.
+// isAlone reports that the operator's word stands in for the validators'. A closed log needs neither, since nothing can change its sums.
 func (s *Service) isAlone() bool {
-	return s.state.Stage == Alone || (!s.state.Stage.Signs() && s.isToldAlone())
+	return s.state.Stage == Alone || (!s.state.Stage.Signs() && (s.isClosed() || s.isToldAlone()))
 }
 
 // isToldAlone takes that word from any member, since the operator can't know which will lead.
@@ -40,4 +40,6 @@ func (s *Service) spendWord() {
 }
 
 // NeedsAlone reports that this member's word is unspent, or that the group signs by one.
-func (v *View) NeedsAlone() bool { return v.aloneOn != anchor.Prefix{} || v.Stage == Alone }
+func (v *View) NeedsAlone() bool {
+	return v.aloneOn != anchor.Prefix{} || (v.Stage == Alone && v.log.Closing() == nil)
+}

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/reclog"
@@ -99,6 +100,8 @@ func (s *Service) Idle(done func()) { s.submit(func(error) { done() }, last(done
 // asRefusal is what the sender of a registration is told.
 func asRefusal(err error) *api.Error {
 	switch {
+	case errors.Is(err, anchor.ErrClosed):
+		return anchor.ErrClosed
 	case errors.Is(err, authority.ErrNonce):
 		return api.Refuse(api.CodeWrongNonce, "%v", err)
 	case errors.Is(err, reclog.ErrDamaged):

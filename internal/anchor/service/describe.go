@@ -13,7 +13,7 @@ func describe(log *anchor.Log, now chain.Time) remote.Status {
 		Epoch: log.Epoch().Number, EpochEnds: log.Epoch().Ends, Fork: log.Fork(),
 		Checkpoint:    remote.Checkpoint{Fork: block.Fork, Height: block.Height, Hash: block.Hash()},
 		Registrations: remote.Counts{Posted: log.Registrations(), Anchored: block.Cursor, Overdue: log.Required() - block.Cursor},
-		NextDeadline:  log.NextDeadline(),
+		NextDeadline:  log.NextDeadline(), Standstill: log.Standstill(), Closed: log.Closed(),
 	}
 }
 

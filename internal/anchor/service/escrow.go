@@ -80,7 +80,7 @@ func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error
 
 func (s *Service) mayInstruct(i authority.Instruction) error {
 	switch {
-	case s.turn != nil && s.state.Stage == Alone:
+	case s.turn != nil && s.state.Stage == Alone && !s.isClosed():
 		return errAlone
 	case i.IsDeposit():
 		return cmp.Or(s.mustTakeToken(), s.checkClock())
@@ -140,9 +140,10 @@ func (s *Service) Escrow() (api.Escrow, error) {
 	deposited, claimed := escrow.Totals()
 	confirmed, _ := escrow.SupplyAt(escrow.Confirmed)
 	return api.Escrow{
-		On: rules.Escrow && escrow.Settled > 0, Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
+		On: rules.Escrow && escrow.Settled > 0 && !s.isClosed(), Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
 		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, Floor: escrow.IDs.Floor,
 		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
+		Standstill: log.Standstill(), Closed: log.Closed(), PaidOut: s.authority.Payouts().Sum(),
 	}, s.mustSign()
 }
 

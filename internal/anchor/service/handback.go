@@ -196,7 +196,8 @@ func (h *handing) diverged(cause error, l latecomer) (*command, step) {
 	} else if l.answered {
 		dissent = authority.PassedOver
 	}
-	if (call.IsValidator(reader) && call.Differs(reader, dissent)) || (h.state.Stage == Alone && call.Lacks()) {
+	isSecond := (call.IsValidator(reader) && call.Differs(reader, dissent)) || (h.state.Stage == Alone && call.Lacks())
+	if isSecond && !h.isClosed() { // a closing says all by itself, whichever log holds it
 		h.done(remote.HandedBack{}, authority.ErrSecondHistory)
 		return &command{Change: h.authority.Draft(h.now()), Condemns: true}, nil
 	}

@@ -22,21 +22,35 @@ func MemoryName(chainID chain.Hash, member string) string {
 	return fmt.Sprintf("reset-%s-%s", chainID, member)
 }
 
-// recallReset takes the first copy that it can read.
-func (s *Service) recallReset() {
+// recall returns the first copy of a note that it can read, or nil.
+func recall[T any](s *Service, name, what string) (note *T) {
 	for _, dir := range s.cfg.Memory.Dirs {
-		if names, _ := dir.List(); !slices.Contains(names, s.cfg.Memory.Name) {
+		if names, _ := dir.List(); !slices.Contains(names, name) {
 			continue
 		}
-		data, err := disk.ReadAll(dir, s.cfg.Memory.Name)
+		data, err := disk.ReadAll(dir, name)
 		if err == nil {
-			s.remembered, err = decode[anchor.KeptReset](data)
+			note, err = decode[T](data)
 		}
 		if err == nil {
-			return
+			return note
 		}
-		s.log.Warn("could not read a spare copy of the last reset", "file", s.cfg.Memory.Name, "cause", err)
+		s.log.Warn("could not read a spare copy of "+what, "file", name, "cause", err)
 	}
+	return nil
+}
+
+// remember only warns of a failure, since the note is a spare copy, and all members would stop together.
+func (s *Service) remember(name string, note any, warning string) {
+	for _, dir := range s.cfg.Memory.Dirs {
+		if err := disk.Replace(dir, name, disk.Bytes(codec.Encode(note))); err != nil {
+			s.log.Warn(warning, "cause", err)
+		}
+	}
+}
+
+func (s *Service) recallReset() {
+	s.remembered = recall[anchor.KeptReset](s, s.cfg.Memory.Name, "the last reset")
 }
 
 // lostReset returns the remembered reset if the log has lost it, or else nil.
@@ -58,12 +72,7 @@ func (s *Service) rememberReset() {
 		return
 	}
 	s.remembered = &anchor.KeptReset{Reset: *last, Lineage: log.Lineage().Within(last.Opening.Index)}
-	for _, dir := range s.cfg.Memory.Dirs {
-		if err := disk.Replace(dir, s.cfg.Memory.Name, disk.Bytes(codec.Encode(s.remembered))); err != nil {
-			// It is only a spare copy, and all members would stop together.
-			s.log.Warn("could not keep a spare copy of the last reset, so a restore of this home may not wait for its set", "cause", err)
-		}
-	}
+	s.remember(s.cfg.Memory.Name, s.remembered, "could not keep a spare copy of the last reset, so a restore of this home may not wait for its set")
 }
 
 // recallLostResets takes every member's, since only one machine may be left.

@@ -143,6 +143,7 @@ func (s *Service) Apply(data []byte) error {
 	}
 	s.spendWord()
 	s.rememberReset()
+	s.rememberClosing()
 	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest
 		if err := release.Newest().CheckReaches(s.authority.Log().Protocol()); err != nil {
 			return err

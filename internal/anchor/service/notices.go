@@ -40,6 +40,9 @@ func (s *Service) Checker() (*anchor.Checker, error) {
 
 // ProofRefusal is what a prover is told of an error of a Checker.
 func ProofRefusal(err error) error {
+	if errors.Is(err, anchor.ErrClosed) {
+		return anchor.ErrClosed
+	}
 	if errors.Is(err, anchor.ErrWrongFork) {
 		return api.Refuse(api.CodeWrongFork, "%v", err)
 	}

@@ -141,7 +141,7 @@ func (s *Service) stageAfterCall() Stage {
 		return Calling
 	case call.Complete(listened) && !s.lacksMembers() && !s.lacksRoster() && !s.lacksHandover():
 		return Signing
-	case s.isAlone() && listened >= s.cfg.ListenFor && !call.MissesRecalled():
+	case s.isAlone() && listened >= s.cfg.ListenFor && (!call.MissesRecalled() || s.isClosed() || s.lostClosing() != nil):
 		return Alone
 	}
 	return Calling

@@ -66,6 +66,7 @@ type Service struct {
 	// remembered is the reset that the Memory has, and rememberedFork the opening of the last that this process wrote there.
 	remembered     *anchor.KeptReset
 	rememberedFork chain.Hash
+	closing        keptClosing
 	word           word
 	// restored is when the group last set the state.
 	restored time.Time
@@ -95,6 +96,7 @@ func Open(cfg Config) (*Service, error) {
 	}
 	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{signedRoster: signedRoster{Roster: group.Alone()}}}
 	s.recallReset()
+	s.recallClosing()
 	if cfg.Alone {
 		s.word.on = a.Log().Whole()
 	}

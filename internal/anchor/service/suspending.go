@@ -67,7 +67,7 @@ func (s *Service) tellListing(list anchor.Suspensions) {
 
 // stuck says why a chain with no quorum is not rescued, or returns "".
 func (s *Service) stuck() string {
-	if s.turn == nil || s.state.Stage != Signing {
+	if s.turn == nil || s.state.Stage != Signing || s.isClosed() {
 		return ""
 	}
 	return s.turn.suspending.stuck

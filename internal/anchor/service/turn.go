@@ -30,6 +30,7 @@ type turn struct {
 	readers    readers
 	noted      noted
 	suspending suspending
+	vigil      vigil
 	// nextNotice is the earliest that another plain notice may be signed.
 	nextNotice time.Time
 	copying    copying
@@ -46,6 +47,7 @@ type turn struct {
 	tasks       []*task
 	filings     []*filing
 	requests    []request
+	claims      []claim
 
 	instructions instructions
 	// wake is when the epoch next needs looking at.
@@ -103,6 +105,7 @@ func (s *Service) endTurn() {
 		f.done(nil, ErrNotLeading)
 	}
 	refuseAll(append(t.instructions.queued, t.instructions.unconfirmed...), ErrNotLeading)
+	refuseClaims(t.claims, ErrNotLeading)
 	for _, r := range t.requests {
 		r.done(ErrNotLeading)
 	}
@@ -189,6 +192,11 @@ func (s *Service) due() *command {
 		return s.callRoll()
 	case s.state.Stage == Calling:
 		return s.goOnCalling()
+	case s.isClosed():
+		return s.goOnClosed()
+	}
+	if c := s.closeIfDue(); c != nil {
+		return c
 	}
 	return s.goOnSigning()
 }

@@ -47,6 +47,7 @@ type standing struct {
 	aloneOn         anchor.Prefix
 	wantsLead       bool
 	lostReset       *anchor.KeptReset
+	lostClosing     *anchor.Entry
 	calendar        calendar
 }
 
@@ -58,7 +59,7 @@ func (s *Service) View() *View {
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		lostReset: s.lostReset(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
+		lostReset: s.lostReset(), lostClosing: s.ownLostClosing(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
 	notices := a.Notices()
 	if len(notices) > 0 {
@@ -91,7 +92,7 @@ func (v *View) Now() time.Time { return v.calendar.date() }
 
 // Condition is what this member tells the others, but for any damage.
 func (v *View) Condition() group.Condition {
-	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead, LostReset: v.lostReset}
+	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead, LostReset: v.lostReset, LostClosing: v.lostClosing}
 }
 
 // ClockLead returns how far the machine's clock has been set ahead of that.

@@ -25,6 +25,7 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 	voting := r.settle(ctx)
 	inspection, err := check.Inspect(ctx, record, check.Cluster{Nodes: r.urls(r.up()), Opening: r.cluster.Manifest.Balance})
 	r.unmet(err)
+	r.unmet(r.closeChain(ctx))
 	r.unmet(r.cluster.Failure())
 	r.unmet(r.cluster.Stop())
 

@@ -31,6 +31,8 @@ type Report struct {
 	Payouts *PayoutFigures `json:"payouts,omitempty"`
 	// Money is nil unless the scenario moves some, and the books balanced.
 	Money *MoneyFigures `json:"money,omitempty"`
+	// Closing is nil unless the chain closed, and all was paid out.
+	Closing *ClosingFigures `json:"closing,omitempty"`
 	// Crashes counts the kills of crash-loop steps.
 	Crashes  int64   `json:"crash_loop_kills"`
 	Timeline []Event `json:"timeline"`

@@ -31,6 +31,7 @@ type Scenario struct {
 	Load        Load    `toml:"load"`
 	Payouts     Payouts `toml:"payouts"`
 	Money       Money   `toml:"money"`
+	Closing     Closing `toml:"closing"`
 	Timeline    `toml:"timeline"`
 	Expect      Expect `toml:"expect"`
 }
@@ -111,6 +112,8 @@ func (s *Scenario) check() error {
 		return errors.New("cluster.epoch must be longer than cluster.block_interval, and neither negative")
 	case s.Cluster.StandbyFor.given() && (!s.Cluster.Signers || len(s.Cluster.StandbyFor.among(int(s.Cluster.Validators))) > int(s.Cluster.Standby)):
 		return errors.New("cluster.standby_for needs cluster.signers, and a node in cluster.standby for each")
+	case s.Closing.Kill.given() && (s.Closing.Within.Duration <= 0 || len(s.Closing.Kill.among(s.size())) == s.size()):
+		return errors.New("closing needs within, and a node that it does not kill")
 	case len(s.Steps) == 0:
 		return errors.New("timeline.steps is empty; the load lasts until the last step")
 	}
@@ -124,6 +127,7 @@ func (s *Scenario) check() error {
 		s.Payouts.check(s),
 		s.Cluster.StandbyFor.check("cluster.standby_for", int(s.Cluster.Validators)),
 		s.Cluster.Cold.check("cluster.cold", s.size()),
+		s.Closing.Kill.check("closing.kill", s.size()),
 		s.Load.Nodes.check("load.nodes", s.size()),
 		s.Expect.Voting.check("expect.voting", s.size()))
 	if err != nil {

@@ -147,7 +147,7 @@ func (c *anchorClient) head(challenge chain.Hash, done func(anchor.Head), failed
 			for _, kept := range c.g.checks.keptByRestores[restores:] {
 				signed = min(signed, kept)
 			}
-			if head.Len < signed {
+			if head.Len < signed && w.model.closing.closed == nil { // a closed log waits for no validator
 				w.fail(checkFreshHead, "%s signed for %d entries, and %d were signed before it was asked", m, head.Len, signed)
 			}
 			reply(func() { done(head) })

@@ -94,7 +94,7 @@ func (m *anchorMember) serveCalled(read *service.Read, done func(remote.Page, er
 			life.HearOffer(&read.Holding)
 			_, err = life.View().Check(read)
 		}
-		if service.IsDenial(err) && life.View().Stage.Signs() && !m.g.checks.lost[read.Hash] {
+		if service.IsDenial(err) && life.View().Stage.Signs() && !m.g.checks.lost[read.Hash] && w.model.closing.closed == nil {
 			w.fail(checkOneHistory, "%s signs, and tells a node: %v", m, err)
 		}
 		done(remote.Page{}, errors.Join(err, errAskAgain))

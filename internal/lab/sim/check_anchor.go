@@ -38,6 +38,8 @@ func (m *model) readLog(log *anchor.Log) bool {
 			m.openFork(log, uint64(len(m.postedIn)))
 		case isEscrowStep(&e):
 			m.readEscrowStep(&e)
+		case e.Fact != nil && e.Fact.Kind == anchor.ClosedKind:
+			m.readClosing(log, &e)
 		case e.IsRuleStep():
 			m.readRuleStep(&e)
 		case e.Epoch != nil:
@@ -99,6 +101,9 @@ func (m *model) acceptProof(last chain.Header) {
 		m.w.fail(checkOverdue, "%s was accepted when fork %d was required", describeBlock(last), m.fork())
 	}
 	checkpoint := m.checkpoint()
+	if last.Tip != checkpoint.Tip && !last.Carrying {
+		m.closing.movedAt = m.w.now
+	}
 	var run []chain.Header
 	for block := last; block != checkpoint; {
 		if block.Height <= checkpoint.Height {

@@ -63,6 +63,10 @@ func (c *groupChecks) watch(m *anchorMember) {
 	if view == m.life.seen || a.Err() != nil {
 		return
 	}
+	if w.model.closing.closed != nil {
+		w.model.watchClosed(m)
+		return
+	}
 	log := a.Log()
 	if c.lost[log.Hash()] && view.MustSign() != nil { // a backup's, which it must drop
 		return

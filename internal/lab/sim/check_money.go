@@ -32,6 +32,8 @@ type moneyModel struct {
 type loggedMovement struct {
 	chain.Movement
 	index, escrow uint64
+	// at is the true time of its entry.
+	at chain.Time
 }
 
 func (m *moneyModel) sum(count int, counts func(chain.Movement) bool) (sum uint64) {
@@ -75,7 +77,7 @@ func (m *model) readEscrowStep(e *anchor.Entry) {
 	if step.Movement == nil {
 		return
 	}
-	next := loggedMovement{Movement: *step.Movement, index: e.Index}
+	next := loggedMovement{Movement: *step.Movement, index: e.Index, at: w.now}
 	w.note("logged: "+string(next.Kind), next.Amount)
 	if len(money.logged) > 0 {
 		next.escrow = money.logged[len(money.logged)-1].escrow

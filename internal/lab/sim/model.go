@@ -51,6 +51,7 @@ type model struct {
 	anchored []chain.Header
 	rules    rulesModel
 	money    moneyModel
+	closing  closingModel
 }
 
 type slot struct {

@@ -36,8 +36,9 @@ func play(t *testing.T, seeds int, shape func(*plan), script func(*world)) {
 		result := simulate(p, trace, func(w *world) {
 			w.runFor(time.Second)
 			script(w)
-			w.endFaults()
-			w.demandSettlement()
+			if w.endFaults(); w.model.closing.closed == nil {
+				w.demandSettlement()
+			}
 		})
 		if result.Violation != nil {
 			_, _ = text.WriteTo(os.Stdout)
@@ -123,12 +124,6 @@ func (w *world) anyRevoked() bool {
 		}
 	}
 	return false
-}
-
-func each(nodes []*node, do func(*node)) {
-	for _, n := range nodes {
-		do(n)
-	}
 }
 
 // hideBehind restarts a validator with sentries. It keeps its other links unless they are severed.

@@ -34,6 +34,8 @@ type Options struct {
 	Rules bool `toml:"rules,omitempty"`
 	// Money adds deposits, withdrawals and claims. It implies Group.
 	Money bool `toml:"money,omitempty"`
+	// Closing ends with the death of the chain, which must then pay everybody. It implies Money and Transactions.
+	Closing bool `toml:"closing,omitempty"`
 	// Outages take up to three-fifths of the nodes away for so long that the anchor suspends them. It implies Group.
 	Outages bool `toml:"outages,omitempty"`
 	// Tree adds up to 30 followers, and has nodes lie to them.
@@ -115,6 +117,7 @@ func (o Options) drawPlan() plan {
 // Replay runs a saved plan. Variation 0 draws the rest, such as each message's delay, as the seed does. Any other draws it anew.
 func (s SavedPlan) Replay(variation uint64) Result {
 	o, settings := s.Options, following(s.Plan)
+	o.Money, o.Transactions = o.Money || o.Closing, o.Transactions || o.Closing
 	w := newWorld(o.drawPlan(), o.Trace)
 	w.scheduler = newScheduler(s.Schedule)
 	result := w.judge(func() {
@@ -183,6 +186,9 @@ func (w *world) playStages(o Options, variation uint64) {
 	w.checkNodesRules()
 	if o.Money {
 		w.demandBalancedBooks()
+	}
+	if o.Closing {
+		w.endChain(drawEnding(o.Seed))
 	}
 }
 

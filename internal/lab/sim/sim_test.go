@@ -93,6 +93,11 @@ func TestSeeds(t *testing.T) {
 			"movements made first after a reset", "new leader", "skipped to a summary", "snapshot installed",
 		})
 	})
+	run("closing", func(t *testing.T) {
+		needsFaultsTag(t)
+		expected := []string{"deposit paid back", "paid out with holds", "a thief's claim refused"}
+		sweep(t, Options{Seed: 1, Closing: true}, *seedCount/50, expected)
+	})
 	run("outages", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Outages: true}, *seedCount/50, []string{"suspended", "suspension ended", "rescue"})

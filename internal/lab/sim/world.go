@@ -147,3 +147,9 @@ func (w *world) withAny(match func(*node) bool, do func(*node)) {
 		do(pick(w.dice, found...))
 	}
 }
+
+func each(nodes []*node, do func(*node)) {
+	for _, n := range nodes {
+		do(n)
+	}
+}

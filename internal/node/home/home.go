@@ -120,6 +120,15 @@ func LoadNode(dir string) (*Node, error) {
 	return n, nil
 }
 
+// LoadKeyless is LoadNode for a reader of its data, which needs no key.
+func LoadKeyless(dir string) (n *Node, err error) {
+	n = &Node{Home: Home{Dir: dir}, Config: DefaultConfig()}
+	if err = tomlfile.Read(n.Path(ConfigFile), &n.Config); err == nil {
+		n.Genesis, err = genesis.Read(n.Path(GenesisFile))
+	}
+	return n, err
+}
+
 // LoadAnchor reads and checks the anchor's home. It changes nothing and takes no lock.
 func LoadAnchor(dir string) (a *Anchor, err error) {
 	a = &Anchor{Config: DefaultAnchorConfig()}

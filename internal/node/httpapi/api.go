@@ -125,12 +125,12 @@ func (s *server) routes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	loaded := s.History != nil
 	return []route{
-		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
-		{post, "/v1/orders", s.payments, false, s.inContact(s.postOrder)},
+		{post, "/v1/payments", s.payments, false, s.whileOpen(s.inContact(s.postPayments))},
+		{post, "/v1/orders", s.payments, false, s.whileOpen(s.inContact(s.postOrder))},
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/payments/{id}/proof", s.proofs, false, s.getProof},
 		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
-		{post, "/v1/transactions", s.payments, false, s.inContact(s.postTransactions)},
+		{post, "/v1/transactions", s.payments, false, s.whileOpen(s.inContact(s.postTransactions))},
 		{get, "/v1/transactions/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/transactions/{id}/proof", s.proofs, false, s.getTransactionProof},
 		{get, "/v1/rules/proof", s.reports, false, s.getRulesProof},
@@ -140,6 +140,7 @@ func (s *server) routes() []route {
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/records", s.balances, false, s.getRecords},
 		{get, "/v1/accounts/{address}/grants", s.reports, false, s.getGrants},
+		{get, "/v1/accounts/{address}/worth", s.reports, loaded, s.getWorth},
 		{get, "/v1/accounts/{address}/postings", s.reports, false, s.getPostings},
 		{get, "/v1/accounts/{address}/orders", s.reports, false, s.getOrders},
 		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},

@@ -240,6 +240,25 @@ paths:
                   rules: {$ref: "#/components/schemas/Hex32"}
                   supply: {$ref: "#/components/schemas/Supply"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/worth:
+    get:
+      operationId: getWorth
+      summary: The evidence for an account's final balance, settings, grants and holds
+      description: A node answers it even while it is not ready. 409 `no_proof` if the final ledger has no such account.
+      parameters: [{$ref: "#/components/parameters/Address"}]
+      responses:
+        "200":
+          description: With `to` and `warrant` added, the body for the anchor's `POST /v1/payouts/claims`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account, batch, records]
+                properties:
+                  account: {$ref: "#/components/schemas/Hex32"}
+                  batch: {$ref: "#/components/schemas/BatchHeader"}
+                  records: {$ref: "#/components/schemas/RecordsProof"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/payments:
     get:
       operationId: getAccountPayments
@@ -1144,7 +1163,7 @@ components:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
                 nonce_used, key_converted, needs_conversion, dated_ahead, order_closed, refused, not_switched_on,
-                no_proof, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
+                no_proof, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, chain_closed, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
             refusal: {type: string, description: "For a transaction: why the ledger does not take it, such as `funds` or `id_taken`."}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
@@ -1338,26 +1357,7 @@ components:
               amount: {$ref: "#/components/schemas/Decimal"}
               period: {type: integer, format: int64, description: "In seconds. Without it, the amount is a hold."}
               spent: {$ref: "#/components/schemas/Decimal"}
-        proof:
-          type: object
-          required: [account, parts]
-          properties:
-            account: {$ref: "#/components/schemas/AccountProof"}
-            orders: {$ref: "#/components/schemas/Hex32"}
-            rules: {$ref: "#/components/schemas/Hex32"}
-            supply: {$ref: "#/components/schemas/Supply"}
-            trie: {$ref: "#/components/schemas/TrieSum"}
-            parts:
-              type: array
-              items:
-                type: object
-                required: [prefix, records]
-                properties:
-                  prefix: {type: string}
-                  records: {type: string}
-                  path:
-                    type: array
-                    items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
+        proof: {$ref: "#/components/schemas/RecordsProof"}
         batch: {$ref: "#/components/schemas/BatchHeader"}
         anchored: {$ref: "#/components/schemas/AnchorEntry"}
         decided: {$ref: "#/components/schemas/Proof"}
@@ -1366,6 +1366,26 @@ components:
           type: object
           required: [second, table]
           properties: {second: {type: integer, format: int64}, table: {$ref: "#/components/schemas/OrderProof"}}
+    RecordsProof:
+      type: object
+      required: [account, parts]
+      properties:
+        account: {$ref: "#/components/schemas/AccountProof"}
+        orders: {$ref: "#/components/schemas/Hex32"}
+        rules: {$ref: "#/components/schemas/Hex32"}
+        supply: {$ref: "#/components/schemas/Supply"}
+        trie: {$ref: "#/components/schemas/TrieSum"}
+        parts:
+          type: array
+          items:
+            type: object
+            required: [prefix, records]
+            properties:
+              prefix: {type: string}
+              records: {type: string}
+              path:
+                type: array
+                items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
     TrieSum: {type: object, required: [hash, bytes], properties: {hash: {$ref: "#/components/schemas/Hex32"}, bytes: {type: integer, format: int64}}}
     OrderKey: {type: object, required: [series, number], properties: {series: {type: integer}, number: {type: integer, format: int64}}}
     Keyholders:
@@ -1633,6 +1653,21 @@ components:
         lost_seat: {type: string, enum: [unseated, removed], description: "Why the node's key has no seat in the coming set, if it did not leave by itself."}
         suspended: {type: string, description: "Why the node's key is suspended, as at /v1/validators."}
         suspended_since: {type: integer, format: int64}
+        standstill:
+          type: object
+          description: How near the chain is to closing. It is left out while money moves.
+          properties:
+            cause: {type: string, enum: [no_final_batch, unsettled_movement]}
+            lasted_ms: {type: integer, format: int64}
+            left_ms: {type: integer, format: int64}
+        closed:
+          type: object
+          description: The chain has closed for good.
+          properties:
+            id: {$ref: "#/components/schemas/Hex32"}
+            cause: {type: string, enum: [no_final_batch, unsettled_movement]}
+            block: {$ref: "#/components/schemas/Header"}
+            balance: {type: string, description: "The escrow's, in decimal digits."}
         suspended_validators: {type: integer, description: How many validators the present set leaves out.}
         keyless_stake: {type: integer, format: int64, description: The part of total_stake that stands for them.}
         may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}

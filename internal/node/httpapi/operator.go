@@ -62,6 +62,9 @@ type Overview struct {
 	seatAcknowledged bool
 	// CheckpointTime is when the anchor last accepted a proof, or else when its log began.
 	CheckpointTime chain.Time `json:"checkpoint_time"`
+	// Standstill says how near the chain is to closing, until it has Closed.
+	Standstill api.Standstill `json:"standstill,omitzero"`
+	Closed     *api.Closed    `json:"closed,omitempty"`
 	// FinalDue is when the anchor accepted the first block that is not final here.
 	FinalDue chain.Time `json:"final_due"`
 	// AnchorHeard is when the anchor last answered this node itself, or else when the node started.
@@ -155,6 +158,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 		o.BlockInterval, o.EpochLength = r.AnchorLog().Rules().BlockInterval.Milliseconds(), r.AnchorLog().EpochLength().Milliseconds()
 		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
 		o.CheckpointTime, o.FinalDue = proofTimes(r.AnchorLog(), summary.FinalHeight)
+		o.Standstill, o.Closed = r.AnchorLog().Standstill(), r.AnchorLog().Closed()
 		o.UnlistedMembers = unlistedMembers(r.AnchorLog(), s.AnchorURL)
 	})
 	if err != nil {

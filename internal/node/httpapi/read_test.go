@@ -170,6 +170,8 @@ func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 		got := n.do(route.method, route.path, nil)
 		if slices.Contains(append(always, "/v1/overview", "/v1/validators", "/v1/resets", "/v1/evidence", "/v1/anchor", "/v1/concerns"), route.path) != (got.status == 200) {
 			t.Errorf("%s answered %d", route.path, got.status)
+		} else if strings.HasSuffix(route.path, "/worth") { // a closed chain's node is never ready
+			wantRefusal(t, got, 400, api.CodeBadRequest, "address")
 		} else if got.status != 200 {
 			wantRefusal(t, got, 503, api.CodeNotReady, "caught up")
 		}

@@ -80,6 +80,9 @@ func (o *Overview) judge(v verdict) {
 	if differ {
 		o = o.onOwnClock(lead)
 	}
+	if o.judgeClosing(v) {
+		return
+	}
 	o.judgeAnchoring(v)
 	o.judgeNode(v)
 	o.judgeArchive(v)

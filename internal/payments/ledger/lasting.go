@@ -124,13 +124,18 @@ func (e *Execution) SetNote(name byte, value []byte) {
 // ProveRecords returns the proof of an account and some of its lasting records under Root, if it exists.
 // It does the part that needs the state, and anyone may call the function for the rest, which fails with trie.ErrTooLarge.
 func (s *State) ProveRecords(address chain.Key) (prove func(...tx.Query) (*tx.Proof, error), exists bool) {
+	return s.ProveRecordsWithin(address, trie.MaxProofBytes)
+}
+
+// ProveRecordsWithin is ProveRecords with another limit on the records' bytes.
+func (s *State) ProveRecordsWithin(address chain.Key, most int) (prove func(...tx.Query) (*tx.Proof, error), exists bool) {
 	account, exists := s.Prove(address)
 	annex, supply, lasting := s.Annex(), s.Book().Supply, s.lasting
 	return func(queries ...tx.Query) (*tx.Proof, error) {
 		p := &tx.Proof{Account: account, Orders: annex.Orders, Rules: annex.Rules, Supply: supply, Trie: lasting.Sum(), Parts: []trie.Proof{}}
-		room := trie.MaxProofBytes
+		room := most
 		for _, q := range queries {
-			part, err := lasting.Prove(q.Prefix(account.Index(address)))
+			part, err := lasting.ProveWithin(q.Prefix(account.Index(address)), most)
 			room -= len(part.Records)
 			if err != nil || room < 0 {
 				return nil, trie.ErrTooLarge

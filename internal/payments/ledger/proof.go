@@ -26,6 +26,17 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	}, true
 }
 
+// Addresses yields those of all the accounts.
+func (s *State) Addresses(yield func(chain.Key) bool) {
+	for from := 0; from < s.Len(); from += chain.LeafAccounts {
+		for _, address := range s.addresses(nil, from, from+chain.LeafAccounts) {
+			if !yield(address) {
+				return
+			}
+		}
+	}
+}
+
 // maxProofLeaves keeps a proof's JSON under about 5 MB.
 const maxProofLeaves = 1 << 13
 

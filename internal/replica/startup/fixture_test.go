@@ -42,9 +42,9 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 	r.Machine = New(Config{
 		ChainID: r.chain.ID, Self: r.key(0), Verifier: keys.Verifier{}, Challenge: chain.Hash{1},
 		BlockInterval: func() time.Duration { return time.Second }, Epoch: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
-		SetAt:       func(cursor uint64) *chain.Set { return r.sets[cursor] },
-		SettledAt:   func(chain.Fork) chain.Height { return 5 },
-		SignerDown:  func() bool { return false },
+		SetAt:     func(cursor uint64) *chain.Set { return r.sets[cursor] },
+		SettledAt: func(chain.Fork) chain.Height { return 5 },
+		Closed:    func() bool { return false }, SignerDown: func() bool { return false },
 		Confirmed:   func() bool { return true },
 		Unstarted:   func() bool { return r.unstarted },
 		Listed:      func() chain.Hash { return r.listed },

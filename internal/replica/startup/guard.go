@@ -29,9 +29,10 @@ type guard struct {
 }
 
 // MaySign reports whether the node may vote or propose at a height. last is the highest thing that its record shows.
+// On a closed chain, a commit would give receipts that can never be final.
 func (m *Machine) MaySign(fork chain.Fork, height chain.Height, last chain.Position) bool {
 	passed := last.Fork > fork || (last.Fork == fork && last.Height > height)
-	return m.confirmed(fork, height) && !passed
+	return m.confirmed(fork, height) && !passed && !m.cfg.Closed()
 }
 
 // SitsOut reports whether signatures that are known to be lost bar the node from a height.

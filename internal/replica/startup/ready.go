@@ -92,6 +92,8 @@ func (r *readiness) levelWith(s *wire.Status, fork chain.Fork, own chain.Height)
 // Waiting says what keeps the node from being ready or voting, once the anchor's log is fresh.
 func (m *Machine) Waiting(v *View) string {
 	switch {
+	case m.cfg.Closed():
+		return "nothing, since the chain has closed for good"
 	case m.marks.Recovering && v.Set.Has(m.cfg.Self):
 		return "a quorum of the other validators, or a new fork, since the signing record may be old"
 	case v.Follows && !m.state.Ready && !v.Current && v.Published == v.Head.Height:

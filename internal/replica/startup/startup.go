@@ -36,6 +36,8 @@ type Config struct {
 	// Confirmed is as in signer.Queue.
 	Confirmed func() bool
 
+	// Closed reports that the anchor has closed the chain.
+	Closed func() bool
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set
 	// SettledAt returns the height up to which a fork's blocks follow from the anchor's log, and need no certificate.

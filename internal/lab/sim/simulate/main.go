@@ -27,6 +27,7 @@ func main() {
 	transactions := flag.Bool("transactions", false, "add wallets that pay, repeat and cancel by transactions")
 	orders := flag.Bool("orders", false, "add workers that pay, repeat, cancel and stop orders")
 	money := flag.Bool("money", false, "add deposits, withdrawals and claims; implies -group")
+	closing := flag.Bool("closing", false, "end with the death of the chain, which must close and pay everybody; implies -money and -transactions")
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
@@ -53,7 +54,7 @@ func main() {
 	}
 	sim.TuneMemory(800, int64(min(2+*workers, 16))<<30)
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Outages: *outages, Tree: *tree, Signers: *signers, Quick: *quick, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Closing: *closing, Outages: *outages, Tree: *tree, Signers: *signers, Quick: *quick, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

@@ -1,0 +1,119 @@
+package service
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+const (
+	// LastChance is how long a leader must itself have run before it closes a chain. That outlasts a rescue, and
+	// lets a sound chain show itself after an outage of the anchor, however long an epoch is.
+	LastChance = 30 * time.Second
+	// closingEvery spares the leader a look at its members for each block.
+	closingEvery = 250 * time.Millisecond
+	// closingNote follows the name of a member's Memory.
+	closingNote = ".closed"
+)
+
+// A vigil is the leader's watch over a chain that stands still.
+type vigil struct {
+	looked time.Time
+	// dueFor leaves out the leader's own pauses.
+	dueFor time.Duration
+}
+
+// A keptClosing is the one in a member's Memory. Its money may have been paid out, so a log that has lost it must not go on.
+type keptClosing struct {
+	entry *anchor.Entry
+	// isLogs says that this process has written the log's own.
+	isLogs bool
+}
+
+func (s *Service) isClosed() bool { return s.authority.Log().Closing() != nil }
+
+// recallClosing checks the signature, since such a note ends a chain.
+func (s *Service) recallClosing() {
+	log := s.authority.Log()
+	e := recall[anchor.Entry](s, s.cfg.Memory.Name+closingNote, "the closing")
+	if e == nil {
+		return
+	}
+	for _, key := range s.cfg.Keys.Publics() {
+		if c, err := e.Closing(); c != nil && err == nil && !log.Keys().HasRetired(key) && e.Verify(log.ChainID(), key, s.cfg.Verifier) == nil {
+			s.closing.entry = e
+		}
+	}
+}
+
+// rememberClosing must come before anyone can read the log.
+func (s *Service) rememberClosing() {
+	if log := s.authority.Log(); s.isClosed() && !s.closing.isLogs {
+		s.closing = keptClosing{new(log.Entries(log.Closing().Index, 1)[0]), true}
+		s.remember(s.cfg.Memory.Name+closingNote, s.closing.entry, "could not keep a spare copy of the closing, so a restore of this home may open the chain again")
+	}
+}
+
+// ownLostClosing returns the noted one while the log is open, and else nil.
+func (s *Service) ownLostClosing() *anchor.Entry {
+	if s.isClosed() {
+		return nil
+	}
+	return s.closing.entry
+}
+
+// lostClosing returns any member's. One that later blocks have passed was of an anchor which ran on by itself after a restore.
+func (s *Service) lostClosing() *anchor.Entry {
+	noted := []*anchor.Entry{s.ownLostClosing()}
+	if s.cfg.Members != nil && !s.isClosed() {
+		for _, m := range s.cfg.Members() {
+			noted = append(noted, m.LostClosing)
+		}
+	}
+	for _, e := range slices.DeleteFunc(noted, func(e *anchor.Entry) bool { return e == nil }) {
+		if c, err := e.Closing(); c != nil && err == nil && c.Block.Height >= s.authority.Log().Checkpoint().Height {
+			return e
+		}
+	}
+	return nil
+}
+
+// closeIfDue comes before all else that a leader signs. A closed chain's anchor waits for no validator.
+func (s *Service) closeIfDue() *command {
+	a, v := s.authority, &s.turn.vigil
+	passed := s.clock.since(v.looked)
+	if passed < closingEvery {
+		return nil
+	}
+	v.looked = s.clock.Steady()
+	if lost := s.lostClosing(); lost != nil {
+		s.log.Warn("a restore has lost the closing of the chain, so the anchor logs it again")
+		return &command{Change: a.Draft(s.now(), anchor.Entry{Fact: lost.Fact}), Stage: Alone}
+	}
+	standstill := a.Log().Standstill()
+	if standstill == (api.Standstill{}) || standstill.LeftMS > 0 || !a.MayFork() {
+		v.dueFor = 0
+		return nil
+	}
+	if v.dueFor += min(passed, 2*idleTick); v.dueFor < LastChance {
+		return nil
+	}
+	s.log.Warn("the anchor closes the chain for good, and pays each account against its proof", "cause", standstill.Cause, "checkpoint", a.Log().Checkpoint().Height)
+	return &command{Change: a.Draft(s.now(), anchor.ClosingEntry(a.Log(), standstill.Cause)), Stage: Alone}
+}
+
+// goOnClosed looks after the group alone. No epoch ends, so nothing resets.
+func (s *Service) goOnClosed() *command {
+	a := s.authority
+	s.turn.wake = s.now().Add(idleTick)
+	if change := a.DraftHandover(s.now()); change != nil {
+		return commandFor(change)
+	}
+	if s.token().IsNewTo(a.Log()) {
+		return commandFor(a.DraftStart(s.now(), s.token(), s.state.Roll))
+	}
+	s.watchCopying()
+	return commandFor(s.draftRoster())
+}

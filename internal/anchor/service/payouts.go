@@ -1,0 +1,61 @@
+package service
+
+import (
+	"cmp"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/authority"
+)
+
+// A claim is on a closed chain, and waits for the next command.
+type claim struct {
+	authority.Claim
+	done func(api.PaidOut, error)
+}
+
+func refuseClaims(claims []claim, err error) {
+	for _, c := range claims {
+		c.done(api.PaidOut{}, err)
+	}
+}
+
+// PayOut pays an account of a closed chain, unless the log has paid it. The call may be repeated.
+func (s *Service) PayOut(c authority.Claim, done func(api.PaidOut, error)) {
+	if err := s.mustSign(); err != nil {
+		done(api.PaidOut{}, err)
+		return
+	}
+	s.turn.claims = append(s.turn.claims, claim{c, done})
+	var taken []claim
+	refuse := func(err error) { refuseClaims(taken, err) }
+	s.submit(refuse, func() (*command, step) {
+		count := min(len(s.turn.claims), mostInstructed)
+		taken, s.turn.claims = s.turn.claims[:count], s.turn.claims[count:]
+		if err := s.mustSign(); err != nil || count == 0 {
+			refuse(err)
+			return nil, nil
+		}
+		all := make([]authority.Claim, count)
+		for i := range taken {
+			all[i] = taken[i].Claim
+		}
+		change, results := s.authority.DraftPayouts(s.now(), all)
+		tell := func() {
+			for i, c := range taken {
+				c.done(results[i].PaidOut, results[i].Err)
+			}
+		}
+		if change == nil {
+			return s.onceFresh(refuse, tell)
+		}
+		return commandFor(change), last(tell)
+	})
+}
+
+// Payouts lists up to limit after a cursor. It must follow Fresh.
+func (s *Service) Payouts(cursor string, limit uint64) (api.Payouts, error) {
+	if err := s.mustSign(); err != nil || !s.isClosed() {
+		return api.Payouts{}, cmp.Or[error](err, authority.ErrOpen)
+	}
+	return s.authority.Payouts().Page(s.authority.Log(), cursor, limit), nil
+}

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"errors"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/tx/trie"
+)
+
+// closingNotice is how long a standstill lasts before it is more than the outage that other warnings tell of.
+const closingNotice = 10 * time.Minute
+
+// getWorth answers while the node is not ready, since on a closed chain it never will be. The anchor checks the proof.
+func (s *server) getWorth(c *call) error {
+	var address chain.Key
+	if err := c.address(&address); err != nil {
+		return err
+	}
+	return c.answer(func() (any, error) {
+		switch worth, err := s.Store.ProveWorth(address, trie.MaxProofBytes); {
+		case errors.Is(err, store.ErrNotFound):
+			return nil, errNoAccount(address)
+		case errors.Is(err, store.ErrBusy):
+			return nil, history.ErrBusy
+		case errors.Is(err, trie.ErrTooLarge):
+			return nil, api.Refuse(api.CodeTooLarge, "%v; 'kestrel escrow proofs' writes larger ones from a node's disk", err)
+		default:
+			return worth, err
+		}
+	})
+}
+
+func (s *server) whileOpen(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if s.Store.Closed() {
+			return anchor.ErrClosed
+		}
+		return handle(c)
+	}
+}
+
+// judgeClosing reports that the chain has closed, which explains all else that is wrong.
+func (o *Overview) judgeClosing(v verdict) (closed bool) {
+	lasted, left := time.Duration(o.Standstill.LastedMS)*time.Millisecond, time.Duration(o.Standstill.LeftMS)*time.Millisecond
+	v.warn(lasted > min(closingNotice, left/3), "closing_near", "The anchor closes the chain for good in about %s, since for %s %s.",
+		left.Round(time.Second), lasted.Round(time.Second), o.Standstill.Cause.Meaning())
+	v.warn(o.Closed != nil, "closed", "The chain has closed for good. Keep the node and its disk, since users need its proofs for 'kestrel wallet claim'.")
+	return o.Closed != nil
+}

@@ -1,0 +1,43 @@
+# The way out
+
+## The problem
+
+A claim needed a quorum to confirm it, so on a dead chain even a final withdrawal was never paid, and a balance could not leave at all. A reset is no cure, since it brings back the same validators or none.
+
+## Closing
+
+### What counts as standing still
+
+| Option | Verdict |
+|---|---|
+| The dates of entries | Rejected. A clock that leaps a week, or an anchor that was off for one, would end a sound chain. |
+| The leader's steady clock, as for suspension | Rejected. It starts again with each leader, and a week seldom passes under one. |
+| A count of epochs | Rejected. The epoch's length is a rule, and can change meanwhile. |
+| **The sum of the lengths of whole epochs, folded from the log** | Chosen. Every reader can work it out, so nodes warn too. |
+
+The first version of that had a hole, found by reading: with an epoch of a day and a `close_after` of a day, one outage fills a whole epoch. So there are at least three epochs, and the leader must run 30 s more. A single clock for all unsettled movements was also dropped, since censors could take each batch of movements just in time and so double the wait. Each epoch's movements have their own.
+
+The count is a pointer that stays nil before protocol 8 and without an escrow, because members of two releases must sign the same bytes for a summary.
+
+### Restores
+
+The design said that members note a closing as they note a reset. But a noted reset only makes a roll call wait, and on a dead chain nobody comes. So the closing's entry carries all that the payouts depend on, and a restored log takes the noted entry again, at whatever checkpoint it has. Its ID is the hash of that body.
+
+Payouts can't be confirmed by anyone, so a restore can lose them. Numbering them as movements was rejected, since the payer acts once on each number, and a restore would give one number to two payouts. They have IDs that follow from the ledger, and the list's cursor holds a hash of the log.
+
+### Movements in flight
+
+| Unconfirmed movements at the closing | Verdict |
+|---|---|
+| Void them | Rejected. A restore can lose the entry that confirmed a claim which was already paid. Its exit would then be paid in full again. |
+| **Confirm them all** | Chosen. The ledger has made some prefix of them, and any proof says which. |
+
+A deposit that the ledger had not made is paid back by its ID. Adding it to its account's payout was the first idea, but an account's absence can't be proved, so a replaced key could have taken the deposit by claiming to have no account.
+
+### One payout or many
+
+A payout for each hold would need no limit on a proof's size, but a wallet could never know that a node had shown them all. One payout for the whole account is complete by its proof, at the cost of a limit of 24 MB of holds.
+
+### What was run
+
+`simulate -closing` plays a whole seed with money and transactions, kills the chain in one of three ways, and restores the anchor at a random choice of five steps, from the closing on also to a backup from before the death. `TestARestoreAtEachStepOfAClosingPaysNobodyTwice` does each step by itself. `scenarios/closed-chain.toml` does it with real processes and the real commands.
