@@ -10,6 +10,7 @@ const (
 	CodeProofsHeld      Code = "proofs_held"
 	CodeOtherHistory    Code = "other_history"
 	CodeAheadOfLog      Code = "ahead_of_log"
+	CodeBadWithdrawal   Code = "bad_withdrawal"
 	CodeBadDeposit      Code = "bad_deposit"
 	CodeDepositConflict Code = "deposit_conflict"
 	CodeDepositTooOld   Code = "deposit_too_old"

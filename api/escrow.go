@@ -48,6 +48,11 @@ type Claimed struct {
 	Reopens chain.Time `json:"reopens,omitempty"`
 }
 
+// Forced answers the anchor's POST /v1/withdrawals, once the withdrawal is a confirmed movement.
+type Forced struct {
+	Movement uint64 `json:"movement"`
+}
+
 // Escrow answers the anchor's GET /v1/escrow, as of the confirmed movements. Opening plus Deposited, less Claimed, is the supply's Total.
 type Escrow struct {
 	// On says that the anchor takes deposits and claims.

@@ -108,7 +108,7 @@ func (p *Posting) read(entry *chain.Payment) (known bool) {
 		return true
 	}
 	switch kind := entry.Kind(); {
-	case kind == chain.KindNonce, kind == chain.KindOrder:
+	case kind == chain.KindNonce, kind == chain.KindOrder, kind == chain.KindForced:
 		p.pay(PostedPayment, entry)
 	case kind == chain.KindDeposit && !entry.IsTransfer():
 		p.Kind, p.To, p.Amount, p.Reference = PostedDeposit, new(entry.To), entry.Amount, entry.Reference

@@ -17,6 +17,7 @@ const (
 	KindClaim                      // the same
 	KindOpening                    // the same
 	KindUnknown                    // what a wallet that knows no orders signs on a converted key
+	KindForced                     // the entry of a Movement
 )
 
 // The ranges of a payment's nonce. An order's holds two bits for its kind, and then its number.
@@ -35,21 +36,31 @@ func (p *Payment) Kind() PaymentKind {
 	case p.Nonce < anchorNonces:
 		return KindNonce
 	case p.Nonce < orderNonces:
-		return KindChange + PaymentKind((p.Nonce-anchorNonces)>>anchorNumberBits)
+		return anchorsKind(p.Nonce)
 	case p.Nonce < unknownNonces:
 		return KindOrder + PaymentKind((p.Nonce-orderNonces)>>numberBits)
 	}
 	return KindUnknown
 }
 
+// anchorsKind finds forced withdrawals among the opening's nonces, since that needs only its first.
+func anchorsKind(nonce uint64) PaymentKind {
+	if nonce > KindOpening.firstNonce() {
+		return KindForced
+	}
+	return KindChange + PaymentKind((nonce-anchorNonces)>>anchorNumberBits)
+}
+
 // NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
 func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindStop }
 
 // Credits reports whether such a payment, if it pays, gives its amount to its payee.
-func (k PaymentKind) Credits() bool { return k == KindNonce || k == KindOrder || k == KindDeposit }
+func (k PaymentKind) Credits() bool {
+	return k == KindNonce || k == KindOrder || k == KindDeposit || k == KindForced
+}
 
-// Moves reports whether such an entry is a Movement, which has no sender's nonce and pays no fee.
-func (k PaymentKind) Moves() bool { return k >= KindDeposit && k <= KindOpening }
+// Moves reports whether such an entry is a Movement, which has no sender's nonce.
+func (k PaymentKind) Moves() bool { return (k >= KindDeposit && k <= KindOpening) || k == KindForced }
 
 // firstNonce is for the kinds that the anchor originates.
 func (k PaymentKind) firstNonce() uint64 {
@@ -57,7 +68,7 @@ func (k PaymentKind) firstNonce() uint64 {
 }
 
 func (k PaymentKind) String() string {
-	return [...]string{"nonce", "order", "void", "stop", "spare", "change", "deposit", "claim", "opening", "unknown"}[k]
+	return [...]string{"nonce", "order", "void", "stop", "spare", "change", "deposit", "claim", "opening", "unknown", "forced"}[k]
 }
 
 var (

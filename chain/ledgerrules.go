@@ -76,7 +76,7 @@ func (r LedgerRules) Charge(result Result) uint64 {
 
 // ChargeOf is Charge for any entry of a batch.
 func (r LedgerRules) ChargeOf(entry *Payment, result Result) uint64 {
-	if kind := entry.Kind(); kind.Moves() || kind == KindSpare {
+	if kind := entry.Kind(); (kind.Moves() && kind != KindForced) || kind == KindSpare {
 		return 0
 	}
 	return r.Charge(result)

@@ -16,6 +16,7 @@ const (
 	MovementOpening MovementKind = "opening" // the first, which is the supply of genesis
 	MovementDeposit MovementKind = "deposit" // money comes in, and an account is credited
 	MovementClaim   MovementKind = "claim"   // money goes out, and an exit is debited
+	MovementForced  MovementKind = "forced"  // an account pays an exit if it can, and the escrow stays as it is
 )
 
 // MaxDepositID is the longest ID of a deposit.
@@ -24,13 +25,15 @@ const MaxDepositID = 100
 // A Movement is one change of the anchor's escrow. The anchor numbers them from 0, and the ledger makes each in that order.
 type Movement struct {
 	Kind MovementKind `json:"kind"`
-	// To is the account that a deposit credits, or the address that a claim pays outside the chain.
+	// To is the account that a deposit credits, or the address outside the chain that a claim pays or a forced withdrawal is to.
 	To     Key    `json:"to,omitzero"`
 	Amount uint64 `json:"amount,string"`
-	// The rest are a deposit's. Placed is its own date, in Unix seconds.
+	// These are a deposit's, though a forced withdrawal has a reference too. Placed is its own date, in Unix seconds.
 	ID        string `json:"id,omitempty"`
 	Placed    uint64 `json:"placed,omitempty"`
 	Reference uint64 `json:"reference,string,omitempty"`
+
+	Forcing Forcing `json:"forcing,omitzero"`
 }
 
 // Check refuses a movement that no escrow takes.
@@ -38,12 +41,14 @@ func (m Movement) Check() error {
 	switch {
 	case m.Kind == MovementOpening:
 		return nil
-	case m.Kind != MovementDeposit && m.Kind != MovementClaim:
+	case m.Kind != MovementDeposit && m.Kind != MovementClaim && m.Kind != MovementForced:
 		return fmt.Errorf("%.20q is no kind of movement", m.Kind)
 	case m.Amount == 0:
 		return errors.New("the amount must be at least 1")
 	case m.Kind == MovementClaim:
 		return nil
+	case m.Kind == MovementForced:
+		return m.Forcing.check()
 	case m.ID == "" || len(m.ID) > MaxDepositID || strings.ContainsFunc(m.ID, func(r rune) bool { return r <= ' ' || r > '~' }):
 		return fmt.Errorf("a deposit's ID must be 1 to %d ASCII letters, digits or signs, with no space", MaxDepositID)
 	}
@@ -59,6 +64,9 @@ func (m Movement) Entry(number uint64) Payment {
 		p.From, p.Nonce = SourceOf(""), KindOpening.firstNonce()
 	case MovementDeposit:
 		p.From, p.To, p.Nonce, p.Reference = SourceOf(m.ID), m.To, KindDeposit.firstNonce(), m.Reference
+		return p
+	case MovementForced:
+		p.From, p.To, p.Nonce, p.Reference, p.Signature = m.Forcing.From, ExitOf(m.To), KindOpening.firstNonce()+number, m.Reference, m.Forcing.signature()
 		return p
 	case MovementClaim:
 		p.From, p.Nonce = ExitOf(m.To), KindClaim.firstNonce()+number
@@ -92,6 +100,8 @@ func (s Supply) After(entry *Payment) (Supply, error) {
 		return s, errors.New("it is no movement")
 	case (kind == KindOpening) != (s.Movements == 0):
 		return s, errors.New("the opening must be the first movement, and come only once")
+	case kind == KindForced:
+		entry = new(entry.AsLogged())
 	case kind == KindClaim && entry.Amount > s.Total:
 		return s, fmt.Errorf("it claims %d of a supply of %d", entry.Amount, s.Total)
 	case kind == KindClaim:

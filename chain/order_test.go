@@ -19,7 +19,8 @@ var (
 func TestTheNonceGivesTheKind(t *testing.T) {
 	for nonce, want := range map[uint64]chain.PaymentKind{
 		0: chain.KindNonce, 1<<50 - 1: chain.KindNonce, 1 << 50: chain.KindChange, 5<<48 - 1: chain.KindChange,
-		5 << 48: chain.KindDeposit, 6 << 48: chain.KindClaim, 7<<48 - 1: chain.KindClaim, 1<<51 - 1: chain.KindOpening,
+		5 << 48: chain.KindDeposit, 6 << 48: chain.KindClaim, 7<<48 - 1: chain.KindClaim, 7 << 48: chain.KindOpening,
+		7<<48 + 1: chain.KindForced, 1<<51 - 1: chain.KindForced,
 		4 << 49: chain.KindOrder, 5<<49 - 1: chain.KindOrder, 5 << 49: chain.KindVoid, 6 << 49: chain.KindStop,
 		7 << 49: chain.KindSpare, 1<<52 - 1: chain.KindSpare, 1 << 52: chain.KindUnknown, 1<<64 - 1: chain.KindUnknown,
 	} {

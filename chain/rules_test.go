@@ -35,7 +35,7 @@ func TestEveryRuleCanBeChangedAlone(t *testing.T) {
 	values := chain.Settings{
 		"fee": "2", "fee_account": other, "opening_fee": "9", "new_accounts": "5", "max_batch": "7", "order_table": "64",
 		"block_interval": "250ms", "epoch": "30s", "max_validators": "4", "protocol": "6", "anchor_key": other,
-		"escrow": "true", "max_outflow": "100", "suspend_after": "1m0s",
+		"escrow": "true", "max_outflow": "100", "suspend_after": "1m0s", "close_after": "1h0m0s",
 	}
 	before := firstRules()
 	before.MaxOutflow = 1

@@ -30,7 +30,7 @@ func (g *gathering) feesSince(ctx context.Context, since chain.Time, book *chain
 		}
 		return g.fromAny(ctx, func(node string) error {
 			batch, err := g.batchAt(ctx, node, header)
-			if err != nil || batch.ByAnchor() {
+			if err != nil {
 				return err
 			}
 			for i := range batch.Len() {

@@ -26,7 +26,7 @@ These twelve decisions shaped Kestrel most.
 - [deadlines-research](deadlines-research.md): how other rollups enforce deadlines on their settlement layer.
 - [anchor-rules](anchor-rules.md): the log, epochs and validator sets.
 - [anchor-service](anchor-service.md): serving floods of registrations and readers.
-- [the-way-out](the-way-out.md): paying everybody from a dead chain, through restores.
+- [the-way-out](the-way-out.md): paying everybody from a dead chain, through restores, and past censors.
 - [suspension](suspension.md): outliving dead stake, while any two quorums still share a third.
 - [absent-joiners](absent-joiners.md): when a registration enters a block.
 - [anchor-group](anchor-group.md): Raft for the anchor, and the rule for old disks.

@@ -41,3 +41,27 @@ A payout for each hold would need no limit on a proof's size, but a wallet could
 ### What was run
 
 `simulate -closing` plays a whole seed with money and transactions, kills the chain in one of three ways, and restores the anchor at a random choice of five steps, from the closing on also to a backup from before the death. `TestARestoreAtEachStepOfAClosingPaysNobodyTwice` does each step by itself. `scenarios/closed-chain.toml` does it with real processes and the real commands.
+
+## Forced withdrawals
+
+### How validators are made to take one
+
+| Option | Verdict |
+|---|---|
+| A binding entry with a deadline, as for a registration | Rejected. Any user could then have a slow chain reset, and revoke others' payments. |
+| The signed transaction, kept in the anchor's log | Rejected. A transaction has a `since` and an expiry, and censors date the batches. |
+| **A movement of the escrow** | Chosen. Movements already come in order, bind honest voters after an epoch, and count towards a closing. |
+
+A movement can never be refused, or it would hold up all later ones. So this is the first whose entry may fail, and the ledger judges the controller, the order and the balance again when it comes.
+
+### Beating a reset
+
+Movements go first on a new fork, ahead of the replay. So a user could pay a shop, force the same money out, and wait for a reset. A batch made on a later fork than the withdrawal's marks it stale, and it fails. The ledger can't check that mark, since a carry takes batches to later forks, so voters do. One that is logged after the reset fails while orphans are owed. That rule had no end at first, which let censors keep arrears in the ledger for ever. The anchor now sets it only for 70 minutes after a reset, by when the orphans have expired.
+
+### Replays of the request
+
+An order's record stops a paid one from paying again, but a failed one leaves no record, and anyone could have posted it again once the money was back. The signature now covers the proof's count of movements, and the anchor takes one withdrawal of an account from that count on. It covers an expiry and the most fee too.
+
+### What was run
+
+`simulate -closing` forces withdrawals under the IDs of ordinary orders, posts old ones again after their keys are replaced, and has liars mark them for the wrong fork. In `scenarios/forced-withdrawal.toml`, every validator runs a program that refuses one customer's transactions.

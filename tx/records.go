@@ -72,6 +72,14 @@ func (s Settings) Controls(address chain.Key, k Keyholders) bool {
 	return s.Controller.Equal(k)
 }
 
+// ControllersAddress returns that of the keyholders who control the account at an address.
+func (s Settings) ControllersAddress(address chain.Key) chain.Key {
+	if s.Controller.Keys == nil {
+		return address
+	}
+	return s.Controller.Address()
+}
+
 // Equal reports that both need as many of the same keys.
 func (k Keyholders) Equal(other Keyholders) bool {
 	return k.Need == other.Need && slices.Equal(k.Keys, other.Keys)

@@ -47,6 +47,10 @@ func (a *audit) checkMovements() {
 				a.violate(Escrow, "deposit %q is both movement %d and %d", m.ID, first, number)
 			}
 			a.deposits[m.ID] = number
+		case spec.Forced:
+			if m.Forcing.Fork != log.Fork {
+				a.violate(Escrow, "entry %d logs a forced withdrawal for fork %d", i, m.Forcing.Fork)
+			}
 		case spec.Claim:
 			claims, outflow = append(claims, entry), outflow+m.Amount
 			for ; claims[0].Time+uint64(time.Hour.Milliseconds()) <= entry.Time; claims = claims[1:] {
@@ -62,7 +66,7 @@ func (a *audit) checkMovements() {
 // move replays a batch of movements.
 func (a *audit) move(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
 	for _, entry := range batch.Payments {
-		if err := state.Move(entry, a.movements); err != nil {
+		if err := state.Move(state.Rules(&a.Genesis), entry, a.movements); err != nil {
 			a.violate(Escrow, "batch %v holds entry %v, but %v", batch.ID, entry.ID, err)
 		}
 	}

@@ -15,6 +15,7 @@ const (
 	Opening = "opening"
 	Deposit = "deposit"
 	Claim   = "claim"
+	Forced  = "forced"
 )
 
 // MaxMovements is the most that one batch makes.
@@ -24,11 +25,12 @@ const depositNonce, firstClaimNonce, openingNonce = firstChangeNonce + changeNum
 
 // Movement is one change of the anchor's escrow.
 type Movement struct {
-	Kind      string `json:"kind,omitempty"`
-	ID        string `json:"id,omitempty"`
-	To        Hash   `json:"to"`
-	Amount    uint64 `json:"amount,string"`
-	Reference uint64 `json:"reference,string"`
+	Kind      string  `json:"kind,omitempty"`
+	ID        string  `json:"id,omitempty"`
+	To        Hash    `json:"to"`
+	Amount    uint64  `json:"amount,string"`
+	Reference uint64  `json:"reference,string"`
+	Forcing   Forcing `json:"forcing,omitzero"`
 }
 
 // EscrowStep is the body of a fact of the escrow.
@@ -71,13 +73,15 @@ func (m Movement) Entry(number uint64) Payment {
 		p.To, p.Nonce, p.Reference = m.To, depositNonce, m.Reference
 	case Claim:
 		p.From, p.To, p.Nonce = ExitOf(m.To), ExitOf(m.To), firstClaimNonce+number
+	case Forced:
+		p.From, p.To, p.Nonce, p.Reference, p.Signature = m.Forcing.From, ExitOf(m.To), openingNonce+number, m.Reference, m.Forcing.signature()
 	}
 	return p
 }
 
 // Moves says whether the batch's entries are movements, and no payments.
 func (b Batch) Moves() bool {
-	return len(b.Payments) > 0 && b.Payments[0].Nonce >= depositNonce && b.Payments[0].Nonce <= openingNonce
+	return len(b.Payments) > 0 && b.Payments[0].Nonce >= depositNonce && b.Payments[0].Nonce < openingNonce+changeNumbers
 }
 
 // Supply is where some movements have left the escrow and the ledger.
@@ -92,8 +96,11 @@ func (s Supply) After(m Movement) (Supply, error) {
 	entry := sha256.Sum256(m.Entry(s.Movements).AppendBytes(nil))
 	after := Supply{s.Movements + 1, H("kestrel/movements/v1", []Hash{s.Hash, entry}), s.Total + m.Amount}
 	room := math.MaxUint64 - s.Total
-	if m.Kind == Claim {
+	switch m.Kind {
+	case Claim:
 		after.Total, room = s.Total-m.Amount, s.Total
+	case Forced:
+		after.Total, room = s.Total, math.MaxUint64
 	}
 	if m.Amount > room || (m.Kind == Opening) != (s.Movements == 0) {
 		return after, fmt.Errorf("no %s of %d can follow %d movements that left %d", m.Kind, m.Amount, s.Movements, s.Total)
@@ -109,9 +116,14 @@ func (s Supply) root() Hash {
 }
 
 // Move executes one entry of a batch that Moves, given all the log's movements.
-func (l *Ledger) Move(entry Result, logged []Movement) (err error) {
+func (l *Ledger) Move(rules Rules, entry Result, logged []Movement) (err error) {
 	number := l.Supply.Movements
-	if number >= uint64(len(logged)) || entry.Payment != logged[number].Entry(number) || !entry.Paid || entry.Opened {
+	forced := entry.Nonce > openingNonce
+	stale := forced && entry.Signature[staleByte] == 1
+	if stale {
+		entry.Signature[staleByte] = 0
+	}
+	if number >= uint64(len(logged)) || entry.Payment != logged[number].Entry(number) || !forced && (!entry.Paid || entry.Opened) {
 		return fmt.Errorf("it is not the log's movement %d", number)
 	}
 	switch exit := l.Accounts[entry.From]; logged[number].Kind {
@@ -123,6 +135,10 @@ func (l *Ledger) Move(entry Result, logged []Movement) (err error) {
 		}
 		exit.Balance -= entry.Amount
 		l.Accounts[entry.From] = exit
+	case Forced:
+		if err := l.force(rules, entry, logged[number].Forcing, stale); err != nil {
+			return err
+		}
 	}
 	l.Supply, err = l.Supply.After(logged[number])
 	return err

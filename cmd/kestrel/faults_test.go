@@ -31,7 +31,11 @@ func TestFaultScenarios(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if slices.Contains(slowPaced, name) {
+			if name == "forced-withdrawal" {
+				hostile := filepath.Join(t.TempDir(), "hostile")
+				runTool(t, "go", "build", "-o", hostile, "../../internal/lab/hostile")
+				playShipped(t, name, "--hostile-binary", hostile)
+			} else if slices.Contains(slowPaced, name) {
 				playShipped(t, name, "--block-interval", "1s")
 			} else {
 				playShipped(t, name)

@@ -55,13 +55,21 @@ func (f *walletFlags) key() (*keys.Private, error) {
 	})
 }
 
-// openKeys returns the wallet's own, and then some others that have the same passphrase or none, or whose own is typed.
 func (f *walletFlags) openKeys(others []string) (all []client.Key, _ error) {
+	signers, err := f.signers(others)
+	for _, key := range signers {
+		all = append(all, client.Held(key))
+	}
+	return all, err
+}
+
+// signers returns the wallet's own key, and then some others that have the same passphrase or none, or whose own is typed.
+func (f *walletFlags) signers(others []string) (all []chain.Signer, _ error) {
 	own, err := f.key()
 	if err != nil {
 		return nil, err
 	}
-	all = append(all, client.Held(own))
+	all = append(all, own)
 	for _, path := range others {
 		key, err := keyfile.Open(path, func() (string, error) {
 			return readPassphrase(f.PassphraseFile, "--passphrase-file", "Passphrase of "+path+": ")
@@ -69,7 +77,7 @@ func (f *walletFlags) openKeys(others []string) (all []client.Key, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, client.Held(key))
+		all = append(all, key)
 	}
 	return all, nil
 }

@@ -194,6 +194,8 @@ func historyCells(address chain.Key, outcome client.Outcome) (amount, other stri
 		sign, other = "+", "the anchor: a deposit"
 	case p.Kind() == chain.KindClaim && p.From == address:
 		other = "the anchor: a claim"
+	case p.Kind() == chain.KindForced && p.From == address:
+		other = "the anchor: a forced withdrawal"
 	case p.To.IsExit() && p.From == address:
 		other = "the anchor: a withdrawal"
 	case p.From == p.To:

@@ -22,7 +22,7 @@ type walletClaimCommand struct {
 	Address  *keys.Address `arg:"" optional:"" help:"Whom the withdrawals were to, if not the wallet's own address. That needs no key."`
 	Account  *keys.Address `group:"On a closed chain" placeholder:"ADDRESS" help:"The account to take all of, if the key controls another than its own."`
 	To       *keys.Payee   `group:"On a closed chain" placeholder:"ADDRESS" help:"Whom the anchor is to pay that to, if not the key's own address."`
-	Cosigner []string      `group:"On a closed chain" type:"path" placeholder:"FILE" help:"The key file of another of the account's keyholders."`
+	Cosigner []string      `group:"On a closed chain" type:"path" sep:"none" placeholder:"FILE" help:"The key file of another of the account's keyholders."`
 	Proofs   string        `group:"On a closed chain" type:"existingfile" placeholder:"FILE" help:"Ask no node, and take the proofs from what 'kestrel escrow proofs' has printed."`
 	walletFlags
 	chainFlags
@@ -75,7 +75,7 @@ func (c *walletClaimCommand) claimAll(ctx context.Context, nodes *client.Client,
 		if err != nil {
 			return err
 		}
-		signers, err := c.keyholders(c.Cosigner)
+		signers, err := c.signers(c.Cosigner)
 		if err != nil {
 			return err
 		}
@@ -101,18 +101,6 @@ func (c *walletClaimCommand) destination(own chain.Key) (chain.Key, error) {
 	return own, nil
 }
 
-// keyholders returns the wallet's key, and those in some more files.
-func (f *walletFlags) keyholders(more []string) (signers []chain.Signer, _ error) {
-	for _, path := range append([]string{f.Key}, more...) {
-		key, err := (&walletFlags{Key: path, PassphraseFile: f.PassphraseFile}).key()
-		if err != nil {
-			return nil, err
-		}
-		signers = append(signers, key)
-	}
-	return signers, nil
-}
-
 // payOut pays nothing if there is no such account.
 func (c *walletClaimCommand) payOut(ctx context.Context, nodes *client.Client, closed *api.Closed, account, to chain.Key, signers []chain.Signer) (api.PaidOut, error) {
 	worth, err := c.worthOf(ctx, nodes, closed, account)
@@ -134,7 +122,7 @@ func (c *walletClaimCommand) worthOf(ctx context.Context, nodes *client.Client, 
 	if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Code == api.CodeNotFound {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%w\nIf no node is left, 'kestrel escrow proofs' writes a file for --proofs from any node's disk", err)
+		return nil, fmt.Errorf("%w\nIf no node can prove it, 'kestrel escrow proofs' writes a file for --proofs from any node's disk", err)
 	}
 	return worth, nil
 }

@@ -17,6 +17,8 @@ type walletWithdrawCommand struct {
 	To        *keys.Payee `placeholder:"ADDRESS" help:"Whom the anchor is to pay, if not the wallet's own address."`
 	Reference *number     `placeholder:"N" help:"A number for your own statement."`
 	NoClaim   bool        `help:"Stop once it is final, and leave the claim for later."`
+	Force     bool        `help:"Go through the anchor, if the validators won't take it. It needs an --id of your own."`
+	UnusedID  bool        `help:"With --force, vouch that no earlier release's wallet has used the ID. A key that has not migrated needs that."`
 	orderFlags
 }
 
@@ -34,6 +36,9 @@ func (c *walletWithdrawCommand) Run(ctx context.Context) error {
 		}
 	}
 	short := uint64(given(c.Reference))
+	if c.Force {
+		return c.force(ctx)
+	}
 	return c.carryOut(ctx, singleOrder{
 		command: "withdraw", to: c.To, transfer: tx.Transfer{Amount: uint64(c.Amount), Reference: tx.ShortReference(short)},
 		place: func(ctx context.Context, p *payer, order client.Order, transfer tx.Transfer) (client.Outcome, error) {

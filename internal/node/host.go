@@ -12,7 +12,7 @@ import (
 
 // A Host is another program that runs a node inside itself, and stands between its replica and the world.
 type Host interface {
-	// Wrap may replace the Env and the Observer that the replica is about to be given.
+	// Wrap may replace the Env, the Observer and the Verifier that the replica is about to be given. The API gets that Verifier too.
 	Wrap(*replica.Config)
 	// Heard is shown each message before the replica is, on the loop.
 	Heard(from chain.Key, m *wire.Message)

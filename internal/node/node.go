@@ -32,17 +32,17 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/wallclock"
-	"harbor.example/kestrel/keys"
 )
 
 // A node is the parts of one process. They are filled in from the top down.
 type node struct {
-	home    *home.Node
-	chainID chain.Hash
-	clock   *wallclock.Clock
-	host    Host
-	retired *remote.Retirements
-	log     *slog.Logger
+	home     *home.Node
+	chainID  chain.Hash
+	clock    *wallclock.Clock
+	host     Host
+	verifier chain.Verifier
+	retired  *remote.Retirements
+	log      *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
 	tasks       *errgroup.Group
 	loaded      chan struct{}
@@ -181,7 +181,7 @@ func (n *node) start(ctx context.Context) error {
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(), Certificate: n.certificate,
-		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
+		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: n.verifier,
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   apiLimits(n.home.Config.Limits),
 		Sentries: n.home.Config.Peers.Sentries(), Accounts: n.home.OpenAccounts, Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,

@@ -164,6 +164,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	n.signing.tell(&wiring)
 	n.host.Wrap(&wiring)
+	n.verifier = wiring.Verifier
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.Now())
 	if err != nil {
 		return err

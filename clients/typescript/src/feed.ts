@@ -233,7 +233,7 @@ function termsOf(entry: Payment, rules: LedgerRules, opens: boolean): Pick<FeedP
     amount,
     reference,
   });
-  if (kind === "nonce" || kind === "order") return { ...pay("payment"), fee };
+  if (kind === "nonce" || kind === "order" || kind === "forced") return { ...pay("payment"), fee };
   if (kind === "void" || kind === "stop") return { kind: "charge", from, fee };
   if (kind === "deposit") return { kind, to, amount, reference };
   if (kind === "claim") return { kind, from, amount };

@@ -9,7 +9,8 @@ export type Unsigned = Omit<Payment, "signature">;
 const orderKinds = ["order", "void", "stop", "spare"] as const;
 const anchorKinds = ["change", "deposit", "claim", "opening"] as const;
 const spareKinds = ["spare", "transaction", "posting"] as const;
-export type Kind = "nonce" | (typeof orderKinds | typeof anchorKinds | typeof spareKinds)[number] | "transfer" | "unknown";
+export type Kind =
+  "nonce" | (typeof orderKinds | typeof anchorKinds | typeof spareKinds)[number] | "transfer" | "forced" | "unknown";
 
 export const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
 const [depositNonce, spareNonces, spareNumbers] = [anchorNonces + (1n << 48n), orderNonces + (3n << 49n), 1n << 41n];
@@ -33,11 +34,12 @@ export function kindOf({ nonce }: Pick<Payment, "nonce">): Kind {
   if (nonce > depositNonce && nonce >> 48n === depositNonce >> 48n) return "transfer";
   if (nonce >= spareNonces && nonce < spareNonces + numbers)
     return spareKinds[Number((nonce - spareNonces) / spareNumbers)] ?? "spare";
+  if (nonce > anchorNonces + (3n << 48n) && nonce < orderNonces) return "forced";
   if (nonce < orderNonces) return anchorKinds[Number((nonce - anchorNonces) >> 48n)] ?? "unknown";
   return orderKinds[Number((nonce - orderNonces) / numbers)] ?? "unknown";
 }
 
-/** Nobody signs such an entry, and it pays no fee of its own. */
+/** Nobody signs such an entry, and only a forced withdrawal pays a fee of its own. */
 export const isByAnchor = ({ nonce }: Unsigned): boolean => nonce >= anchorNonces && nonce < orderNonces;
 
 export const namesOrder = (p: Unsigned): boolean => ["order", "void", "stop"].includes(kindOf(p));

@@ -114,7 +114,7 @@ export async function feesOf(chain: Chain, outcomes: Charged[], signal: AbortSig
     const feeOf = async ({ id = "", status, place, opened, payment }: Charged) => {
       if (status !== "final" || !place) return 0n;
       if (!payment || ["transaction", "transfer"].includes(kindOf(payment))) return ofTransaction({ id, payment }, place);
-      if (isByAnchor(payment) || kindOf(payment) === "posting") return 0n;
+      if ((isByAnchor(payment) && kindOf(payment) !== "forced") || kindOf(payment) === "posting") return 0n;
       ensure(block.tip.seq >= place.seq, "the payment is not yet final there");
       return charge(rulesOf(chain, amendments, place.seq), opened);
     };

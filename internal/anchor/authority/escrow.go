@@ -16,21 +16,22 @@ import (
 const (
 	// mostUnsettled bounds the movements that a summary keeps, and so also how fast the log grows.
 	mostUnsettled = 4096
-	// Anyone may claim, so claims stop sooner, and leave the rest to deposits.
+	// Anyone may claim or force a withdrawal, so those stop sooner, and leave the rest to deposits.
 	mostUnsettledClaims = 512
 	// mostAhead keeps one wrong date from barring new deposits, once it is forgotten.
 	mostAhead = 5 * time.Minute
 )
 
-// An Instruction asks for a deposit, or else for a claim.
+// An Instruction asks for a deposit, a claim or a forced withdrawal.
 type Instruction struct {
 	deposit chain.Movement
 	exit    *chain.ExitProof
 	balance uint64
+	force   *force
 }
 
 // IsDeposit reports which.
-func (i Instruction) IsDeposit() bool { return i.exit == nil }
+func (i Instruction) IsDeposit() bool { return i.exit == nil && i.force == nil }
 
 // CheckDeposit checks all of a deposit that needs no log.
 func CheckDeposit(d api.Deposit) (Instruction, error) {
@@ -65,16 +66,21 @@ func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (
 		deposits: a.deposits, claimed: map[chain.Key]uint64{},
 	}
 	for _, m := range escrow.Between(escrow.Settled, t.supply.Movements) {
-		if m.Kind == chain.MovementClaim {
+		if m.Kind == chain.MovementClaim || m.Kind == chain.MovementForced {
 			t.unsettledClaims++
 		}
 	}
 	results := make([]Result, len(instructions))
 	for n, i := range instructions {
-		if i.IsDeposit() {
-			results[n] = t.deposit(i.deposit)
-		} else if results[n].Err = t.mustBeOpen(); results[n].Err == nil {
-			results[n].Claimed, results[n].Err = t.claim(i.exit, i.balance)
+		switch r, closed := &results[n], t.mustBeOpen(); {
+		case i.IsDeposit():
+			*r = t.deposit(i.deposit)
+		case closed != nil:
+			r.Err = closed
+		case i.force != nil:
+			r.Claimed, r.Err = t.force(i.force)
+		default:
+			r.Claimed, r.Err = t.claim(i.exit, i.balance)
 		}
 	}
 	if len(t.entries) == 0 {
@@ -89,6 +95,7 @@ type teller struct {
 	escrow  anchor.Escrow
 	now     chain.Time
 	entries []anchor.Entry
+	moved   []chain.Movement
 
 	supply  chain.Supply
 	outflow anchor.Outflow
@@ -213,21 +220,29 @@ func (t *teller) claim(proof *chain.ExitProof, balance uint64) (api.Claimed, err
 	return c, nil
 }
 
+// checkRecent refuses a proof unless its batch is anchored, and the log holds every movement that its ledger lacks.
+func (t *teller) checkRecent(batch chain.BatchRef, proven chain.Supply) error {
+	anchored, logged := t.log.Anchored(), t.escrow.Supply().Movements
+	at, found := slices.BinarySearchFunc(anchored, batch.Seq, func(block chain.Header, seq uint64) int { return cmp.Compare(block.Tip.Seq, seq) })
+	switch supply, held := t.escrow.SupplyAt(proven.Movements); {
+	case !found || anchored[at].Tip != batch:
+		return api.Refuse(api.CodeBadProof, "the proof's batch is not the tip of a recent anchored block; get a new proof")
+	case !held || logged-supply.Movements > 4*mostUnsettled: // which bounds the search of those since
+		return api.Refuse(api.CodeBadProof, "the proof's ledger has made %d movements, and the escrow %d; get a new proof", proven.Movements, logged)
+	case supply != proven && (!proven.IsFolded() || supply.Total != proven.Total): // an earlier wallet can't pass on what a folded hash is made of
+		return api.Refuse(api.CodeBadProof, "the proof's ledger has made other movements than the escrow")
+	}
+	return nil
+}
+
 // paidSince returns how much of a proven balance is paid, by claims that the proof's ledger had yet to make.
 func (t *teller) paidSince(proof *chain.ExitProof, balance uint64) (uint64, error) {
-	anchored, logged := t.log.Anchored(), t.escrow.Supply().Movements
-	at, found := slices.BinarySearchFunc(anchored, proof.Batch.Seq, func(block chain.Header, seq uint64) int { return cmp.Compare(block.Tip.Seq, seq) })
-	switch supply, held := t.escrow.SupplyAt(proof.Supply.Movements); {
-	case !found || anchored[at].Tip != proof.Batch.Ref():
-		return 0, api.Refuse(api.CodeBadProof, "the proof's batch is not the tip of a recent anchored block; get a new proof")
-	case !held || logged-supply.Movements > 4*mostUnsettled: // which bounds the search below
-		return 0, api.Refuse(api.CodeBadProof, "the proof's ledger has made %d movements, and the escrow %d; get a new proof", proof.Supply.Movements, logged)
-	case supply != proof.Supply && (!proof.Supply.IsFolded() || supply.Total != proof.Supply.Total): // an earlier wallet can't pass on what a folded hash is made of
-		return 0, api.Refuse(api.CodeBadProof, "the proof's ledger has made other movements than the escrow")
+	if err := t.checkRecent(proof.Batch.Ref(), proof.Supply); err != nil {
+		return 0, err
 	}
 	exit := chain.ExitOf(proof.To)
 	paid := min(t.claimed[exit], balance)
-	for _, m := range t.escrow.Between(proof.Supply.Movements, logged) {
+	for _, m := range t.escrow.Between(proof.Supply.Movements, t.escrow.Supply().Movements) {
 		if m.Exit == exit {
 			paid += min(m.Amount, balance-paid)
 		}
@@ -238,7 +253,7 @@ func (t *teller) paidSince(proof *chain.ExitProof, balance uint64) (uint64, erro
 func (t *teller) move(m chain.Movement) (err error) {
 	number := t.supply.Movements
 	if t.supply, err = t.supply.After(new(m.Entry(number))); err == nil {
-		t.entries = append(t.entries, anchor.EscrowStep{Movement: &m, Number: number}.Entry())
+		t.entries, t.moved = append(t.entries, anchor.EscrowStep{Movement: &m, Number: number}.Entry()), append(t.moved, m)
 	}
 	return err
 }

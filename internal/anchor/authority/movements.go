@@ -2,17 +2,19 @@ package authority
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 const movementsName = "movements"
 
-var movementKinds = []chain.MovementKind{"", chain.MovementOpening, chain.MovementDeposit, chain.MovementClaim}
+var movementKinds = []chain.MovementKind{"", chain.MovementOpening, chain.MovementDeposit, chain.MovementClaim, chain.MovementForced}
 
 // A movementRow keeps the movement of its number, since a summary forgets those that are settled. One in a gap has the kind 0.
 type movementRow struct {
@@ -30,11 +32,17 @@ func rowOf(m chain.Movement, at chain.Time, before, after chain.Supply) movement
 		Kind: uint8(slices.Index(movementKinds, m.Kind)), To: m.To, Amount: m.Amount, Placed: m.Placed, Reference: m.Reference,
 		Time: at, Before: before, Balance: after.Total,
 	}
-	copy(row.ID[:], m.ID)
+	if copy(row.ID[:], m.ID); m.Kind == chain.MovementForced { // it has no ID, and earlier releases' files keep their form
+		must.Get(binary.Encode(row.ID[:], binary.BigEndian, m.Forcing))
+	}
 	return row
 }
 
 func (r *movementRow) movement() chain.Movement {
+	if m := (chain.Movement{Kind: movementKinds[r.Kind], To: r.To, Amount: r.Amount, Reference: r.Reference}); m.Kind == chain.MovementForced {
+		must.Get(binary.Decode(r.ID[:], binary.BigEndian, &m.Forcing))
+		return m
+	}
 	return chain.Movement{Kind: movementKinds[r.Kind], To: r.To, Amount: r.Amount, Placed: r.Placed, Reference: r.Reference, ID: strings.TrimRight(string(r.ID[:]), "\x00")}
 }
 

@@ -40,6 +40,12 @@ func (c *Client) Claim(ctx context.Context, proof *chain.ExitProof) (claimed api
 	return claimed, err
 }
 
+// Force posts a withdrawal that the chain must make. It may be repeated.
+func (c *Client) Force(ctx context.Context, force *tx.Force) (posted api.Forced, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/withdrawals", body: force}, &posted)
+	return posted, err
+}
+
 // PayOut has the anchor of a closed chain pay all of an account. It may be repeated.
 func (c *Client) PayOut(ctx context.Context, claim *tx.Claim) (paid api.PaidOut, err error) {
 	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/payouts/claims", body: claim}, &paid)

@@ -34,6 +34,7 @@ var statusOf = map[api.Code]int{
 	api.CodeDepositTooOld:   http.StatusGone,
 	api.CodeEscrowClosed:    http.StatusConflict,
 	api.CodeChainOpen:       http.StatusConflict,
+	api.CodeBadWithdrawal:   http.StatusUnprocessableEntity,
 	api.CodeBadDeposit:      http.StatusUnprocessableEntity,
 	api.CodeBadProof:        http.StatusUnprocessableEntity,
 	api.CodeProofsHeld:      http.StatusServiceUnavailable,

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	claimsPath = "/v1/claims"
 	// maxClaimBytes is over twice the proof of an account among a billion.
 	maxClaimBytes = 16 << 10
+	// maxForceBytes adds two paths in the trie of records, and eight passkeys' signatures.
+	maxForceBytes = 96 << 10
 	maxMovements  = 1000
 )
 
@@ -83,6 +86,19 @@ func (s *server) postClaim(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return s.instruct(r, instruction)
+}
+
+func (s *server) postWithdrawal(r *http.Request) (any, error) {
+	force := new(tx.Force)
+	if err := readJSON(r, maxForceBytes, "forced withdrawal", force); err != nil {
+		return nil, err
+	}
+	instruction, err := authority.CheckForce(s.chainID, s.cfg.verifier, force)
+	if err != nil {
+		return nil, err
+	}
+	posted, err := s.instruct(r, instruction)
+	return api.Forced{Movement: posted.Movement}, err
 }
 
 func (s *server) instruct(r *http.Request, i authority.Instruction) (api.Claimed, error) {

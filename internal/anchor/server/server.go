@@ -281,6 +281,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, "/v1/movements", s.onceSigning(s.getMovements)},
 		{http.MethodPost, "/v1/deposits", s.onceSigning(s.forOperator(s.postDeposit))},
 		{http.MethodPost, claimsPath, s.onceCurrent(s.postClaim)},
+		{http.MethodPost, "/v1/withdrawals", s.onceCurrent(s.postWithdrawal)},
 		{http.MethodGet, "/v1/payouts", s.onceSigning(s.getPayouts)},
 		{http.MethodPost, "/v1/payouts/claims", s.onceSigning(s.postPayout)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},

@@ -45,7 +45,7 @@ func refuseAll(calls []*instructed, err error) {
 	}
 }
 
-// Instruct makes a deposit for the operator, or a claim for anyone. It succeeds only once no restore can undo that.
+// Instruct makes a deposit for the operator, or a claim or a forced withdrawal for anyone. It succeeds only once no restore can undo that.
 // After a temporary refusal the movement may yet be made, and the call may be repeated.
 func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error)) {
 	if err := s.mayInstruct(i); err != nil {

@@ -56,7 +56,7 @@ const (
 	Lines Protocol = 8
 	// Suspensions let the anchor suspend silent validators, and rescue a chain that has no quorum left.
 	Suspensions Protocol = 8
-	// Closings end a chain whose money has stood still, and let the anchor pay out its escrow.
+	// Closings end a chain whose money has stood still, and let the anchor pay out its escrow. Forced withdrawals come with them.
 	Closings Protocol = 8
 
 	newest Protocol = 8

@@ -110,7 +110,7 @@ func (m *model) moveAll(batch *load.Contents) {
 	m.charged = make([]uint64, len(batch.Payments))
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]
-		if known := b.made < b.confirmed; !entry.Paid || (known && entry.Payment != b.logged[b.made].Entry(b.made)) || (!known && b.seq <= b.reach) {
+		if known := b.made < b.confirmed; (!entry.Paid && entry.Payment.Kind() != chain.KindForced) || (known && entry.Payment.AsLogged() != b.logged[b.made].Entry(b.made)) || (!known && b.seq <= b.reach) {
 			m.add(Escrow, "entry %d of batch %s is not the confirmed movement %d", i, batch.ID, b.made)
 		}
 		if kind := entry.Payment.Kind(); kind == chain.KindDeposit {
@@ -118,9 +118,26 @@ func (m *model) moveAll(batch *load.Contents) {
 			payee.Balance += entry.Payment.Amount
 		} else if kind == chain.KindClaim {
 			m.claim(entry)
+		} else if kind == chain.KindForced {
+			m.charged[i] = m.force(entry)
 		}
 		b.made++
 	}
+}
+
+func (m *model) force(entry *api.Entry) (fee uint64) {
+	p, result := &entry.Payment, chain.ResultOf(entry.Paid)
+	if entry.Opened {
+		result = chain.PaidOpening
+	}
+	fee, err := m.Force(world{model: m}, m.rules, p, result, true)
+	if err != nil {
+		m.add(Escrow, "the forced withdrawal that is movement %d is wrong: %v", m.books.made, err)
+	} else if entry.Paid {
+		m.feeAccount.Balance += fee
+		m.books.unclaimed[p.To] = append(m.books.unclaimed[p.To], withdrawal{m.books.seq, p.Amount})
+	}
+	return fee
 }
 
 func (m *model) claim(entry *api.Entry) {

@@ -2,6 +2,7 @@
 // It is for tests, and is no part of a release.
 //
 //	hostile [-seed N] HOME...
+//	CENSORED_KEY=KEY hostile node --home HOME
 package main
 
 import (
@@ -33,6 +34,9 @@ func main() {
 }
 
 func run(ctx context.Context, seed uint64, dirs []string) error {
+	if len(dirs) == 3 && dirs[0] == "node" {
+		return runCensor(ctx, dirs[2])
+	}
 	var homes []*home.Node
 	for _, dir := range dirs {
 		h, err := home.LoadNode(dir)

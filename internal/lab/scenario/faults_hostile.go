@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Scenario) needsHostile() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "corrupt" })
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "corrupt" || step.Do == "censor" })
 }
 
 // corrupt stops the step's nodes, and hands their homes to the hostile program. From then on they count as down.

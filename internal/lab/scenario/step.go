@@ -69,6 +69,8 @@ var actions = map[string]action{
 	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
+	"censor":              {run: (*run).censor, needs: "nodes within"},
+	"force-withdrawal":    {run: (*run).forceWithdrawal, needs: "within"},
 	"await-suspended":     {run: onNodes((*run).awaitSuspended), needs: "nodes within"},
 	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members|proposer within", allows: "whole_site"},
 

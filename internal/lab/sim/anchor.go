@@ -130,6 +130,9 @@ func (p *process) Request(r anchor.Request) {
 		return
 	}
 	w := p.w
+	if r.Need == anchor.NeedSupply && w.model.closing.unsettling {
+		return
+	}
 	checked, err := authority.CheckRequest(w.chainID, w.verifier(), r)
 	w.must(err)
 	if p.reader != nil {

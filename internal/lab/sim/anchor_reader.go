@@ -181,7 +181,7 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 
 // mustFit lets only a node that holds lost entries refuse what the anchor sends.
 func (r *anchorReader) mustFit(refusal error) {
-	if !r.g.checks.lost[r.replica.Anchor().Hash()] {
+	if !r.g.checks.lost[r.replica.Anchor().Hash()] && r.w.model.closing.closed == nil {
 		r.w.must(refusal)
 	}
 }

@@ -36,7 +36,7 @@ func TestACensusComesBeforeANewForksFirstDeposit(t *testing.T) {
 				return nil
 			}
 			f.forge.FollowEscrow(w.anchor.authority.Log().Escrow())
-			return must.Get(f.forge.BuildMovements(tip, w.now))
+			return must.Get(f.forge.BuildMovements(tip, 0, w.now))
 		})
 		heal := w.drop(func(from, to *node, m *wire.Message) bool {
 			if m.Proposal == nil || m.Proposal.Instalment == nil {

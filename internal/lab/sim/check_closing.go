@@ -19,6 +19,8 @@ const (
 )
 
 type closingModel struct {
+	// unsettling has validators say that no movement is final, as censors of one must.
+	unsettling bool
 	// movedAt is the true time at which a new batch last became final.
 	movedAt chain.Time
 	// closed is the first closing that any member signed, with the escrow's balance by the model.

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/tx"
 )
 
 // The names of the checks on money in and out.
@@ -23,6 +24,7 @@ const (
 
 type moneyModel struct {
 	asked  []api.Deposit
+	forces []*tx.Force
 	logged []loggedMovement
 	// confirmed does not fall if a restore loses the entry that raised it.
 	confirmed, settled int
@@ -88,10 +90,12 @@ func (m *model) readEscrowStep(e *anchor.Entry) {
 	if next.Kind == chain.MovementClaim {
 		m.checkClaim(next)
 		next.escrow -= next.Amount
+	} else if next.Kind == chain.MovementForced {
+		m.checkForceAsked(next)
 	} else if next.escrow, overflow = bits.Add64(next.escrow, next.Amount, 0); overflow > 0 {
 		w.fail(checkBooks, "entry %d overflows the supply", e.Index)
 	}
-	if len(money.logged) > 0 && next.Kind != chain.MovementClaim {
+	if len(money.logged) > 0 && next.Kind != chain.MovementClaim && next.Kind != chain.MovementForced {
 		asked := slices.ContainsFunc(money.asked, func(d api.Deposit) bool { return d.Movement() == next.Movement })
 		if !asked || slices.ContainsFunc(money.logged, func(l loggedMovement) bool { return l.ID == next.ID }) {
 			w.fail(checkDepositOnce, "entry %d has %+v again, or unasked", e.Index, next.Movement)
@@ -161,10 +165,12 @@ func (m *model) checkClaimed(proof *chain.ExitProof, c api.Claimed) {
 
 // move holds a batch's entry against the anchor's log.
 func (m *model) move(state *batchState, index int) {
-	if state.moved >= m.money.confirmed || state.body.Payment(index) != m.money.logged[state.moved].Entry(uint64(state.moved)) {
+	if state.moved >= m.money.confirmed || new(state.body.Payment(index)).AsLogged() != m.money.logged[state.moved].Entry(uint64(state.moved)) {
 		m.w.fail(checkBooks, "entry %d of batch %d is not the confirmed movement %d", index, state.header.Seq, state.moved)
 	}
 	switch l := m.money.logged[state.moved]; {
+	case l.Kind == chain.MovementForced:
+		m.force(state, index)
 	case l.Kind == chain.MovementDeposit:
 		state.credit(l.To, l.Amount)
 	case l.Kind == chain.MovementClaim && state.accounts[chain.ExitOf(l.To)].Balance < l.Amount:
@@ -177,6 +183,7 @@ func (m *model) move(state *batchState, index int) {
 
 // checkMovedFirst judges a committed block.
 func (m *model) checkMovedFirst(block chain.Header) {
+	m.checkForcedOnItsFork(block)
 	due := m.forks[block.Fork].movements
 	if due <= 1 || block.Carrying { // no payment needs the opening
 		return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +19,15 @@ const closeAfter = 20 * time.Second
 
 // deaths end a chain in ways that no rescue mends.
 var deaths = map[string]func(*world){
-	"all are lost":            func(w *world) { each(w.nodes, (*node).halt) },
-	"one is left":             func(w *world) { each(w.nodesWhere(isMember)[1:], (*node).halt) },
+	"all are lost": func(w *world) { each(w.nodes, (*node).halt) },
+	"one is left": func(w *world) {
+		byStake := slices.SortedFunc(slices.Values(w.nodesWhere(isMember)), func(a, b *node) int { return cmp.Compare(w.members.stakeOf(a.id), w.members.stakeOf(b.id)) })
+		each(byStake[min(1, len(byStake)-1):], (*node).halt)
+	},
+	"no movement settles": func(w *world) {
+		w.model.closing.unsettling = true
+		w.deposit(api.Deposit{ID: "never-settled", To: w.drawExitOwner(), Amount: 1})
+	},
 	"none reaches the anchor": func(w *world) { each(w.nodes, func(n *node) { w.untilHealed(cutFromAnchor(n)) }) },
 }
 
@@ -47,7 +55,7 @@ type ending struct {
 func drawEnding(seed uint64) ending {
 	d := newDice(seed, 23)
 	return ending{
-		death:     pick(d, "all are lost", "one is left", "none reaches the anchor"),
+		death:     pick(d, "all are lost", "one is left", "none reaches the anchor", "no movement settles"),
 		restoreAt: someOf(d, closingSteps, pick(d, 0, 0.3, 0.7)), farBack: d.chance(0.5), returns: d.chance(0.6),
 	}
 }
@@ -65,19 +73,23 @@ func (w *world) endChain(e ending) {
 	g, closing := w.group, &w.model.closing
 	w.closeSoon()
 	running := g.copyDisks()
-	stopMoney := w.keepMovingMoney()
+	stopMoney := both(w.keepMovingMoney(), w.keepForcing())
 	w.runFor(w.dice.span(time.Second, 5*time.Second))
 	w.note("death: " + e.death)
 	deaths[e.death](w)
 	w.runFor(5 * time.Second)
-	backup, backedUp := g.copyDisks(), w.model.entries
+	backup, backedUp := g.copyDisks(), w.anchor.authority.Log().Frozen()
 	reach := func(step string, reached func() bool) {
 		if !w.runUntil(w.closingLimit(), reached) {
 			w.fail(checkCloses, "not so: %s\n%s", step, g.describe())
 		}
 		if slices.Contains(e.restoreAt, step) {
 			w.note("restored when " + step)
-			g.checks.mayLoseFrom = backedUp
+			// With no validator to hand them back, only a closing makes up for a lost reset or block.
+			if closing.closed == nil && (w.model.fork() != backedUp.Fork() || w.model.checkpoint() != backedUp.Checkpoint()) {
+				backup, backedUp = g.copyDisks(), w.anchor.authority.Log().Frozen()
+			}
+			g.checks.mayLoseFrom = backedUp.Len()
 			g.restoreToSign(backup)
 		}
 	}

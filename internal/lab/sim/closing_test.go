@@ -23,7 +23,7 @@ func playClosable(t *testing.T, seeds, anchors int, script func(*world, *anchorG
 func TestARestoreAtEachStepOfAClosingPaysNobodyTwice(t *testing.T) {
 	t.Parallel()
 	for _, step := range closingSteps {
-		for _, death := range []string{"all are lost", "none reaches the anchor"} {
+		for _, death := range []string{"all are lost", "no movement settles"} {
 			t.Run(fmt.Sprintf("%s, and %s", death, step), func(t *testing.T) {
 				if step != partlyPaid {
 					needsFaultsTag(t)

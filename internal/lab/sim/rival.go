@@ -120,7 +120,7 @@ func (f forger) ownMoneyOn(tip chain.BatchRef) *chain.Batch {
 	after, err := before.After(new(deposit.Entry(0)))
 	f.w.must(err)
 	f.forge.FollowEscrow(anchor.Escrow{Base: before, Held: []anchor.HeldMovement{{Movement: deposit, After: after}}, Confirmed: after.Movements})
-	batch, err := f.forge.BuildMovements(tip, 0)
+	batch, err := f.forge.BuildMovements(tip, 0, 0)
 	f.w.must(err)
 	return batch
 }
@@ -169,6 +169,13 @@ func (f forger) replay(p *wire.Proposal) *chain.Batch {
 
 // invalidBatch gets one thing wrong in a batch whose hashes all agree.
 func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
+	if len(f.w.model.money.forces) > 0 {
+		if tip := f.w.model.head().Tip; p.Header.Tip.Seq == tip.Seq+1 && f.stock(tip.ID) {
+			if batch := f.misforkedOn(tip); batch != nil {
+				return batch
+			}
+		}
+	}
 	if f.w.plan.firstTransactor > 0 && f.w.dice.chance(0.7) {
 		return f.invalidTransaction(p)
 	}

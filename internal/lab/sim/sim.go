@@ -34,7 +34,7 @@ type Options struct {
 	Rules bool `toml:"rules,omitempty"`
 	// Money adds deposits, withdrawals and claims. It implies Group.
 	Money bool `toml:"money,omitempty"`
-	// Closing ends with the death of the chain, which must then pay everybody. It implies Money and Transactions.
+	// Closing adds forced withdrawals, and ends with the death of the chain, which must then pay everybody. It implies Money and Transactions.
 	Closing bool `toml:"closing,omitempty"`
 	// Outages take up to three-fifths of the nodes away for so long that the anchor suspends them. It implies Group.
 	Outages bool `toml:"outages,omitempty"`
@@ -159,6 +159,9 @@ func (w *world) playStages(o Options, variation uint64) {
 	if o.Money {
 		w.switchEscrowOn(pick[uint64](w.dice, openingBalance, 1<<40))
 		w.untilHealed(w.keepMovingMoney())
+	}
+	if o.Closing {
+		w.untilHealed(w.keepForcing())
 	}
 	if o.Rules {
 		w.untilHealed(w.keepChangingRules())

@@ -95,7 +95,7 @@ func TestSeeds(t *testing.T) {
 	})
 	run("closing", func(t *testing.T) {
 		needsFaultsTag(t)
-		expected := []string{"deposit paid back", "paid out with holds", "a thief's claim refused"}
+		expected := []string{"deposit paid back", "paid out with holds", "a thief's claim refused", "forced: paid true, stale false", "forced: paid false, stale false", "forced: paid false, stale true"}
 		sweep(t, Options{Seed: 1, Closing: true}, *seedCount/50, expected)
 	})
 	run("outages", func(t *testing.T) {

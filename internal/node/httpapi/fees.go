@@ -34,7 +34,7 @@ func (s *server) getRulesProof(c *call) error {
 func (s *server) checkFeesOfGenesis(account chain.Key, page *api.AccountHistory) error {
 	const advice = "so this program could work out wrong balances; upgrade it, or ask with version=%d and take each fee from its receipt"
 	for _, row := range page.Payments {
-		if row.Payment.From == account && !row.Payment.Kind().Moves() && row.Receipt.Status.Paid() && row.Receipt.Fee != s.Genesis.Fee {
+		if row.Payment.From == account && (!row.Payment.Kind().Moves() || row.Receipt.Fee > 0) && row.Receipt.Status.Paid() && row.Receipt.Fee != s.Genesis.Fee {
 			return api.Refuse(api.CodeVersionNeeded, "payment %s paid a fee of %d, and not the %d of the genesis file, "+advice,
 				row.Receipt.ID, row.Receipt.Fee, s.Genesis.Fee, api.HistoryVersion)
 		}

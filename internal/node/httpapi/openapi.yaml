@@ -1206,7 +1206,7 @@ components:
         posting: {$ref: "#/components/schemas/Posting"}
     Kind:
       type: string
-      enum: [nonce, order, void, stop, change, deposit, claim, opening, transaction, posting, transfer, replay, spare]
+      enum: [nonce, order, void, stop, change, deposit, claim, opening, forced, transaction, posting, transfer, replay, spare]
       description: |
         If it paid, a `nonce`, an `order` or a `transfer` moved its amount from `from` to `to`. A `deposit` only credited `to`, and a `claim`
         only debited `from`. The other kinds moved no amount, but a `posting` says what else a transaction did to a balance.

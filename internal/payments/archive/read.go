@@ -188,14 +188,14 @@ func (a *Archive) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 	return api.AccountPayment{}, r.unindexed.notFound()
 }
 
-// firstSent returns a sender's first payment between two places. If there is none, its place is until.
+// firstSent returns a sender's first payment between two places, but for forced withdrawals, which come amid its nonces. If there is none, its place is until.
 func (r *reading) firstSent(sender chain.Key, from, until uint64) (found api.AccountPayment, place uint64, err error) {
 	for {
 		at, err := r.search(places.Search{Key: bySender.key(sender[:]), From: from, Until: until, Limit: 1})
 		if err != nil || len(at) == 0 {
 			return found, until, err
 		}
-		if found, err = r.payment(at[0]); err != nil || found.Payment.From == sender {
+		if found, err = r.payment(at[0]); err != nil || (found.Payment.From == sender && found.Payment.Kind() != chain.KindForced) {
 			return found, at[0], err
 		}
 		from = at[0] + 1

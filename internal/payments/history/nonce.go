@@ -108,7 +108,7 @@ func (h *History) lastRunFor(sender chain.Key, nonce, throughSeq uint64) (uint32
 				return true
 			}
 			var p chain.Payment
-			if p, _, failure = h.read(at); failure == nil && p.From != sender {
+			if p, _, failure = h.read(at); failure == nil && (p.From != sender || p.Kind() == chain.KindForced) {
 				return true
 			}
 			if reached = p.Nonce <= nonce; reached {

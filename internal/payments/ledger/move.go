@@ -41,58 +41,101 @@ func Moved(entry *chain.Payment) chain.Key {
 
 // Move works out a batch of movements, and leaves the state as it is. It takes the batch's word that the anchor's log has them.
 func (s *State) Move(batch *chain.Batch) (*Change, error) {
-	m := moving{State: s, book: *s.Book(), newcomers: map[chain.Key]int{}, gains: map[int]uint64{}}
+	m := s.beginMoving()
 	for i := range batch.Len() {
-		if batch.Result(i) != chain.Paid {
-			return nil, fmt.Errorf("entry %d claims the result %d, and a movement always pays", i, batch.Result(i))
-		}
-		if err := m.enter(new(batch.Payment(i))); err != nil {
+		if result, err := m.enter(new(batch.Payment(i))); err != nil {
 			return nil, fmt.Errorf("entry %d may not enter: %w", i, err)
+		} else if result != batch.Result(i) {
+			return nil, fmt.Errorf("entry %d claims the result %d, and has %d", i, batch.Result(i), result)
 		}
 	}
-	change := &Change{opened: m.opened, bookBefore: s.Book(), book: new(m.book)}
+	change := &Change{opened: m.opened, bookBefore: s.Book(), book: new(m.book), lasting: m.records.end()}
 	for _, index := range slices.Sorted(maps.Keys(m.gains)) {
-		change.deltas = append(change.deltas, delta{index: uint32(index), balance: m.gains[index]})
+		change.deltas = append(change.deltas, *m.gains[index])
 	}
 	return change, nil
+}
+
+// MovementsBody gives each of the log's next movements its result, for a fresh batch of a fork. It ends before one that can't be made.
+func (s *State) MovementsBody(logged *chain.Batch, fork chain.Fork) (body []byte) {
+	m := s.beginMoving()
+	for i := range logged.Len() {
+		entry := new(logged.Payment(i)).MadeOn(fork)
+		result, err := m.enter(&entry)
+		if err != nil {
+			break
+		}
+		body = chain.AppendEntry(body, &entry, result)
+	}
+	return body
 }
 
 // moving is a state as a batch's movements so far would leave it.
 type moving struct {
 	*State
 	book      chain.RuleBook
+	records   lastingRecords
 	newcomers map[chain.Key]int
 	opened    []chain.Key
-	// gains wrap, as a delta's balance does.
-	gains map[int]uint64
+	gains     map[int]*delta
 }
 
-func (m *moving) enter(entry *chain.Payment) (err error) {
+func (s *State) beginMoving() *moving {
+	return &moving{State: s, book: *s.Book(), records: lastingRecords{trie: s.lasting, seq: s.at.Seq}, newcomers: map[chain.Key]int{}, gains: map[int]*delta{}}
+}
+
+func (m *moving) enter(entry *chain.Payment) (_ chain.Result, err error) {
 	m.book.Supply, err = m.book.Supply.After(entry)
 	if err != nil {
-		return err
-	} else if entry.Kind() == chain.KindOpening {
-		return MayOpen(entry.Amount, m.Sum())
+		return 0, err
 	}
-	address, size := Moved(entry), m.Len()+len(m.opened)
+	switch entry.Kind() {
+	case chain.KindOpening:
+		return chain.Paid, MayOpen(entry.Amount, m.Sum())
+	case chain.KindForced:
+		return m.force(entry), nil
+	}
+	index, account := m.lookUp(Moved(entry))
+	if err := MayMove(entry, account, index != absent, m.size()); err != nil {
+		return 0, err
+	}
+	if entry.Kind() == chain.KindClaim {
+		m.gain(index).balance -= entry.Amount
+	} else {
+		m.credit(entry.To, entry.Amount)
+	}
+	return chain.Paid, nil
+}
+
+func (m *moving) size() int { return m.Len() + len(m.opened) }
+
+func (m *moving) lookUp(address chain.Key) (index int, account chain.Account) {
 	index, isNewcomer := m.newcomers[address]
 	if !isNewcomer {
 		index = m.find(&address)
+		account, _, _ = m.Account(address)
 	}
-	account, _, _ := m.Account(address)
-	account.Balance += m.gains[index]
-	if err := MayMove(entry, account, index != absent, size); err != nil {
-		return err
+	if gained := m.gains[index]; gained != nil {
+		gained.addTo(&account)
 	}
+	return index, account
+}
+
+func (m *moving) gain(index int) *delta {
+	if m.gains[index] == nil {
+		m.gains[index] = &delta{index: uint32(index)}
+	}
+	return m.gains[index]
+}
+
+// credit opens the account if need be.
+func (m *moving) credit(address chain.Key, amount uint64) {
+	index, _ := m.lookUp(address)
 	if index == absent {
-		index, m.newcomers[address], m.opened = size, size, append(m.opened, address)
+		index = m.size()
+		m.newcomers[address], m.opened = index, append(m.opened, address)
 	}
-	if entry.Kind() == chain.KindClaim {
-		m.gains[index] -= entry.Amount
-	} else {
-		m.gains[index] += entry.Amount
-	}
-	return nil
+	m.gain(index).balance += amount
 }
 
 // Supply returns that after a change which Move has made.

@@ -38,9 +38,9 @@ func (b *Store) MayMove(entry *chain.Payment) error {
 	return ledger.MayMove(entry, account, exists, b.HeadSize())
 }
 
-// BuildMovements makes and saves the child of parent that holds the next confirmed movements, dated no earlier than at. If they can't all
-// be made it takes only the first, and returns nil if that can't be either. It leaves the head at the parent.
-func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time) (*chain.Batch, error) {
+// BuildMovements makes and saves the child of parent that holds the next confirmed movements, for a fork and dated no earlier than at.
+// It takes as many as can be made, and returns nil if that is none. It leaves the head at the parent.
+func (b *Store) BuildMovements(parent chain.BatchRef, fork chain.Fork, at chain.Time) (*chain.Batch, error) {
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
@@ -49,14 +49,17 @@ func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time) (*chain.Bat
 		return nil, settled(parent)
 	}
 	head := b.head.Load()
-	for _, most := range []int{min(mostMovements, head.Book().Rules().MaxBatch), 1} {
-		body := b.rules.confirmedBody(head.Book().Supply.Movements, uint64(most))
-		if change, err := head.Move(&chain.Batch{Body: body}); err == nil && len(body) > 0 {
-			batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
-			return batch, b.Add(batch)
-		}
+	logged := b.rules.confirmedBody(head.Book().Supply.Movements, uint64(min(mostMovements, head.Book().Rules().MaxBatch)))
+	body := head.MovementsBody(&chain.Batch{Body: logged}, fork)
+	if len(body) == 0 {
+		return nil, nil
 	}
-	return nil, nil
+	change, err := head.Move(&chain.Batch{Body: body})
+	if err != nil {
+		return nil, err
+	}
+	batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
+	return batch, b.Add(batch)
 }
 
 func (r *rules) confirmedBody(from, most uint64) []byte {
@@ -73,7 +76,7 @@ func (b *Store) AwaitsMovement(entry *chain.Payment) bool {
 	escrow := &b.rules.escrow
 	made = max(made, escrow.Base.Movements) // the log forgets only those that are final
 	for i, m := range escrow.Between(made, escrow.Supply().Movements) {
-		if m.Amount == entry.Amount && m.Entry(made+uint64(i)) == *entry {
+		if m.Amount == entry.Amount && m.Entry(made+uint64(i)) == entry.AsLogged() {
 			return true
 		}
 	}

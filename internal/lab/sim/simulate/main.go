@@ -27,7 +27,7 @@ func main() {
 	transactions := flag.Bool("transactions", false, "add wallets that pay, repeat and cancel by transactions")
 	orders := flag.Bool("orders", false, "add workers that pay, repeat, cancel and stop orders")
 	money := flag.Bool("money", false, "add deposits, withdrawals and claims; implies -group")
-	closing := flag.Bool("closing", false, "end with the death of the chain, which must close and pay everybody; implies -money and -transactions")
+	closing := flag.Bool("closing", false, "add forced withdrawals, and end with the death of the chain, which must close and pay everybody; implies -money and -transactions")
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")

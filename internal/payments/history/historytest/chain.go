@@ -181,7 +181,7 @@ func (c *Chain) Amend(set func(*chain.LedgerRules)) *chain.Batch {
 // Move commits a batch of the movements that an escrow has confirmed. The anchor's log knows nothing of them.
 func (c *Chain) Move(escrow anchor.Escrow) *chain.Batch {
 	c.Store.FollowEscrow(escrow)
-	return c.CommitBuilt(must.Get(c.Store.BuildMovements(c.Head().Tip, c.Now)))
+	return c.CommitBuilt(must.Get(c.Store.BuildMovements(c.Head().Tip, c.Head().Fork, c.Now)))
 }
 
 // CommitBuilt commits a stored child of the head's batch.

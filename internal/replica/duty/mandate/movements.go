@@ -2,9 +2,11 @@ package mandate
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/replica/consensus"
 )
@@ -77,8 +79,33 @@ func (m *Mandates) tipMoved() bool {
 
 // holdsMovements reports that a batch's entries are the log's movements from a number on.
 func (m *Mandates) holdsMovements(batch *chain.BatchHeader, from uint64) bool {
-	body := m.Anchor.Escrow().Body(from, from+uint64(batch.Count))
+	logged := m.Anchor.Escrow()
+	if waiting := logged.Between(from, from+uint64(batch.Count)); slices.ContainsFunc(waiting, isForced) {
+		// Only the ledger gives their results. It takes a batch that begins with the right movement only if the rest are too.
+		first, _, err := m.Store.Entry(batch.ID(), 0)
+		return err == nil && first.AsLogged() == waiting[0].Entry(from)
+	}
+	body := logged.Body(from, from+uint64(batch.Count))
 	return len(body) > 0 && sha256.Sum256(body) == batch.BodyHash
+}
+
+func isForced(m anchor.HeldMovement) bool { return m.Kind == chain.MovementForced }
+
+// mistakesFork reports that a stored batch fails a forced withdrawal for a reset that has not come, or hides one that has.
+// The ledger can't tell, since a carry takes batches to later forks.
+func (m *Mandates) mistakesFork(header *chain.BatchHeader) bool {
+	logged := m.Anchor.Escrow()
+	waiting := logged.Between(max(m.Store.FinalBook().Supply.Movements, logged.Base.Movements), logged.Confirmed)
+	if header.Count == 0 || int(header.Count) > len(waiting) || !slices.ContainsFunc(waiting, isForced) {
+		return false
+	}
+	batch, err := m.Store.Batch(header.ID())
+	for i := 0; err == nil && i < batch.Len(); i++ {
+		if entry := batch.Payment(i); entry.MadeOn(m.Fork()) != entry {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // MayCallFor reports that only CallsFor can tell.
@@ -95,7 +122,10 @@ func (m *Mandates) CallsFor(batch *chain.BatchHeader) bool {
 // out for long, or after a reset fail the payments that had spent one.
 func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
 	switch due := m.Anchor.Escrow().Overdue(); {
-	case !m.mayLackMovements(due) || !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
+	case !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
+	case m.mistakesFork(batch):
+		return consensus.Refuse
+	case !m.mayLackMovements(due):
 	case !m.Ledger.RestsAtHead():
 		return consensus.Arriving
 	case m.lacksMovements(due) && !m.CallsFor(batch):

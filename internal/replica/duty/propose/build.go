@@ -47,9 +47,9 @@ func (p *Proposer) proposeChange(change chain.LedgerChange) {
 }
 
 func (p *Proposer) proposeMovements() {
-	at := p.Now().Add(-p.BlockInterval()) // so that the next batch is due as if this one had not come between
+	fork, at := p.Fork(), p.Now().Add(-p.BlockInterval()) // so that the next batch is due as if this one had not come between
 	p.proposeForAnchor("build a batch of movements", func(parent chain.BatchRef) (*chain.Batch, error) {
-		return p.Store.BuildMovements(parent, at)
+		return p.Store.BuildMovements(parent, fork, at)
 	})
 }
 
