@@ -20,13 +20,16 @@ import (
 type registerCommand struct {
 	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder, or its signer's if it has one. Either may be running."`
 	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the money behind the stake."`
+	Token   string      `env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the money behind the stake. Leaving needs none."`
 	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
 	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 	passphraseFlag
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
+	if c.Stake > 0 && c.Token == "" {
+		return errors.New("a stake needs --token, which the anchor's operator makes with 'kestrel admit'")
+	}
 	h, err := c.validator(c.Home)
 	if err != nil {
 		return err

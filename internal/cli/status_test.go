@@ -22,7 +22,7 @@ func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 		"/v1/overview": overview,
 		"/v1/validators": httpapi.Validators{TotalStake: 500, VotingStake: 400, Quorum: 334, Validators: []httpapi.Validator{
 			{Voter: replica.Voter{Key: chain.Key{1}, Stake: 400}, Voting: true}, {Voter: replica.Voter{Key: liar, Stake: 100, Linked: true, LastVote: 8}},
-		}},
+		}, Uptimes: map[chain.Key]httpapi.Uptime{{1}: {UpMS: 60_000, WatchedMS: 60_000}, liar: {UpMS: 45_000, WatchedMS: 60_000}}},
 		"/v1/resets":   api.Resets{Resets: []api.PastReset{{Reset: api.Reset{Fork: 1}, Time: 1000, Partial: true}}},
 		"/v1/evidence": api.Evidence{Evidence: []chain.Equivocation{{Validator: liar, First: chain.Vote{Ballot: chain.Ballot{Position: at}}}}},
 	}
@@ -36,7 +36,7 @@ func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	s := shell{t: t, dir: t.TempDir()}
 	out := s.says("status --node "+node.URL, "WARNING: A validator has signed twice", liar.String()+" at fork 1 height 9 round 0 prevote", "30 of 800",
 		"before 1970-01-01T00:00:01Z: fork 0 to 1",
-		"stake 400 of 500; 66 more can fail not voting 070000000000, stake 100, linked, last voted at height 8 blocks")
+		"stake 400 of 500; 66 more can fail not voting 070000000000, stake 100, linked, last voted at height 8 uptime 070000000000, 75.0% of 1m0s blocks")
 	if strings.Contains(out, "\x1b") {
 		t.Errorf("the node's text reached the terminal raw: %q", out)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -167,6 +168,21 @@ func addVoting(rows table, set *httpapi.Validators) {
 	}
 	if len(missing) > namedMost {
 		rows.add("", fmt.Sprintf("and %d more, which --json lists", len(missing)-namedMost))
+	}
+	addUptimes(rows, set.Uptimes)
+}
+
+// addUptimes names the worst first, and none that has always been up.
+func addUptimes(rows table, uptimes map[chain.Key]httpapi.Uptime) {
+	worst := slices.SortedFunc(maps.Keys(uptimes), func(a, b chain.Key) int {
+		return cmp.Or(cmp.Compare(uptimes[a].Share(), uptimes[b].Share()), slices.Compare(a[:], b[:]))
+	})
+	label := "uptime"
+	for _, key := range worst[:min(namedMost, len(worst))] {
+		if u := uptimes[key]; u.UpMS < u.WatchedMS {
+			rows.add(label, fmt.Sprintf("%.12s, %.1f%% of %s", key, math.Floor(1000*u.Share())/10, time.Duration(u.WatchedMS)*time.Millisecond))
+			label = ""
+		}
 	}
 }
 

@@ -191,6 +191,7 @@ func (n *node) start(ctx context.Context) error {
 		},
 	})
 	n.keepArchive(ctx, api.Recent)
+	n.tasks.Go(func() error { api.WatchUptimes(ctx); return nil })
 	n.api = api
 	close(n.loaded)
 	door.api = api

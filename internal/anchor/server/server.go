@@ -263,7 +263,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, firstProofPath, s.getFirstProof},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
-		{http.MethodPost, "/v1/registrations", s.onceSigning(s.forGrantee(s.postRegistrations))},
+		{http.MethodPost, "/v1/registrations", s.onceSigning(s.orLeave(s.forGrantee(s.postRegistrations)))},
 		{http.MethodPost, "/v1/tokens", s.onceSigning(s.forOperator(s.postToken))},
 		{http.MethodGet, "/v1/candidates", s.onceSigning(s.forGrantee(s.getCandidates))},
 		{http.MethodPost, "/v1/removals", s.onceSigning(s.forOperator(s.postRemoval))},

@@ -108,3 +108,17 @@ func TestAFirstGrantOnAnOlderChainWaitsForAQuorum(t *testing.T) {
 		t.Error("it passed for safe, though the last release may have made a larger token")
 	}
 }
+
+func TestAValidatorLeavesWithNoToken(t *testing.T) {
+	s, ctx := newSite(t, time.Minute), t.Context()
+	forged := s.Registration(1, 0, 0)
+	forged.Key = s.Key(0).Public()
+	s.wantRefusal(api.CodeUnauthorized, "kestrel admit")(s.client.Register(ctx, forged, ""))
+	s.wantRefusal(api.CodeUnauthorized, "kestrel admit")(s.client.Register(ctx, s.Registration(0, 1, 0), ""))
+	s.wantRefusal(api.CodeUnauthorized, "kestrel admit")(s.client.RegisterAll(ctx, []chain.Registration{s.Registration(0, 0, 0), s.Registration(4, 1, 0)}, ""))
+	s.wantRefusal(api.CodeBadRegistration, "no stake")(s.client.Register(ctx, s.Registration(4, 0, 0), ""))
+
+	must.Get(s.client.Register(ctx, s.Registration(0, 0, 0), ""))
+	must.Get(s.client.Register(ctx, s.Registration(0, 5, 1), token))
+	s.wantRefusal(api.CodeWrongNonce, "next is 2")(s.client.Register(ctx, s.Registration(0, 0, 0), ""))
+}

@@ -107,6 +107,7 @@ type server struct {
 	encodings *cache
 	evidence  *cache
 	logView   atomic.Pointer[logView]
+	uptimes   atomic.Pointer[map[chain.Key]Uptime]
 	last      lastOverview
 	lastGroup lastGroup
 	vitals    vitals
@@ -185,12 +186,14 @@ type API struct {
 	Concerns func(context.Context) ([]Concern, error)
 	// Recent is what the node's archive takes its new blocks from.
 	Recent archive.Source
+	// WatchUptimes runs until its context ends.
+	WatchUptimes func(context.Context)
 }
 
 // New returns the API. When ctx ends, so do its waits and event streams.
 func New(ctx context.Context, cfg Config) API {
 	s := newServer(ctx, cfg)
-	return API{s.handler(), s.overview, s.scrapedConcerns, recent{s}}
+	return API{s.handler(), s.overview, s.scrapedConcerns, recent{s}, s.watchUptimes}
 }
 
 // Loading returns the API of a node that has not yet opened its store, and so is not ready.

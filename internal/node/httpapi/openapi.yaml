@@ -833,6 +833,15 @@ paths:
                         able: {type: boolean, description: "This node hears it, and it could vote."}
                         suspended: {type: string, description: "Why the key is suspended, if it is: silent, unable, lost or signed_twice."}
                         suspended_since: {type: integer, format: int64, description: "When the anchor listed it, in Unix milliseconds."}
+                  uptimes:
+                    description: By key, for how long this node has watched it while blocks came, up to a day, and for how much of that it voted. A key outside the set counts while it could vote.
+                    type: object
+                    additionalProperties:
+                      type: object
+                      required: [up_ms, watched_ms]
+                      properties:
+                        up_ms: {type: integer, format: int64}
+                        watched_ms: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:

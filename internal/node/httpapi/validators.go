@@ -15,9 +15,10 @@ type Validators struct {
 	TotalStake  chain.Stake  `json:"total_stake"`
 	VotingStake chain.Stake  `json:"voting_stake"`
 	// Quorum is the least stake that commits a block.
-	Quorum     chain.Stake         `json:"quorum"`
-	Validators []Validator         `json:"validators"`
-	Candidates []replica.Candidate `json:"candidates"`
+	Quorum     chain.Stake          `json:"quorum"`
+	Validators []Validator          `json:"validators"`
+	Candidates []replica.Candidate  `json:"candidates"`
+	Uptimes    map[chain.Key]Uptime `json:"uptimes,omitempty"`
 }
 
 // A Validator is a member of the present set, and whether its stake counts as voting.
@@ -72,6 +73,9 @@ func (s *server) getValidators(c *call) error {
 	seen, err := s.look(c.r.Context())
 	if err != nil {
 		return err
+	}
+	if uptimes := s.uptimes.Load(); uptimes != nil {
+		seen.validators.Uptimes = *uptimes
 	}
 	return c.answer(func() (any, error) { return seen.validators, nil })
 }

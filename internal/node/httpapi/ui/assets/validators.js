@@ -11,6 +11,8 @@ const row = (v) => [
 
 const suspendedRow = (c) => [element("code", "", `${c.key.slice(0, 12)}…`), number(c.stake), element("span", "discarded-ink", `suspended: ${c.suspended}`), "", ""];
 
+const uptime = (u) => (u ? `${Math.floor((1000 * u.up_ms) / u.watched_ms) / 10}%` : "");
+
 export async function refreshValidators() {
   const set = await get("v1/validators").catch(() => null);
   if (!set) return; // the overview's poll says that the figures are old
@@ -23,5 +25,6 @@ export async function refreshValidators() {
     `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`) +
     (suspended.length ? ` Suspended: ${count(suspended.length, "validator")}. A quarter of their stake counts in that total.` : "") +
     (unseen ? ` That leaves out a hidden stake of ${number(unseen)}: ask a validator whether it votes too.` : ""));
-  fill("validators", table(["Key", "Stake", "State", "Link", "Last vote"], [...missing.map(row), ...suspended.map(suspendedRow), ...voters.filter((v) => v.voting).map(row)]));
+  const rows = (all, cells) => all.map((v) => [...cells(v), uptime(set.uptimes?.[v.key])]);
+  fill("validators", table(["Key", "Stake", "State", "Link", "Last vote", "Uptime"], [...rows(missing, row), ...rows(suspended, suspendedRow), ...rows(voters.filter((v) => v.voting), row)]));
 }
