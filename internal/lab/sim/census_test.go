@@ -14,7 +14,7 @@ func TestACensusComesBeforeANewForksFirstDeposit(t *testing.T) {
 	t.Parallel()
 	playWithEscrow(t, 2, func(p *plan) { p.spares = 4; noWallets(p) }, func(w *world, _ *anchorGroup) {
 		w.wallets.stopped = true
-		w.changeRules(chain.Settings{"opening_fee": "2"})
+		w.changeRules(chain.Settings{"opening_fee": "2", "suspend_after": "0s"}) // the liar signs twice, and its listing would miss a deadline
 		w.within(anchoringLimit, "the fee is final", func() bool { return w.model.batch(w.model.checkpoint().Tip.ID).rules.OpeningFee > 0 })
 		release, payee := w.holdProofs(), chain.Key(w.dice.hash())
 		w.commitBlocks(2)

@@ -188,7 +188,7 @@ func (m *model) checkMovedFirst(block chain.Header) {
 	if due <= 1 || block.Carrying { // no payment needs the opening
 		return
 	}
-	if b := m.batch(block.Tip.ID); !b.body.ByAnchor() && b.moved < due {
+	if b := m.batch(block.Tip.ID); !b.body.ByAnchor() && b.moved < due && (b.replay == nil || !b.replay.Arrears.IsCensus()) {
 		m.w.fail(checkMovementFirst, "%s has payments after %d of %d", describeBlock(block), b.moved, due)
 	} else if b.parent.moved < due {
 		m.w.note("movements made first after a reset")
