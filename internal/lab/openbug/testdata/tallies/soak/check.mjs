@@ -390,7 +390,7 @@ export function check(record) {
     const x = r.json, m = movements[x.movement];
     must('E5 a claim\'s parts add up', x.to === r.a && BigInt(x.paid) + BigInt(x.earlier) + BigInt(x.left) === BigInt(r.balance), r);
     if (+x.paid && (m || ended)) { must('E5 E7 a paid claim is one movement', m?.kind === 'claim' && m.to === r.a && m.amount === x.paid && !claims.has(x.movement), r, m); claims.add(x.movement); confirmed.push({ t: r.t1, count: x.movement + 1 }); }
-  } else must('E5 a claim is answered', r.code === 503 || r.json.error.code === 'bad_proof' || closed(r), r);
+  } else must('E5 a claim is answered', r.code === 503 || r.json.error.code === 'bad_proof' || closed(r) || (r.json.error.code === 'escrow_closed' && !(movements[0]?.t < r.t0)), r);
   for (const r of of('exit')) if (r.code === 200) { const x = r.json, s = stateAfter(batchID(x.batch)); must('E5 V6 exit proof', rootOf(x.account) === x.batch.ledger_root && (late(r) || seqOf.has(batchID(x.batch))) && (!s || x.account.addresses.every((a, i) => same(s, a, x.account.accounts[i]))) && (!x.supply || `${totals[x.supply.movements]?.total ?? x.supply.total}` === x.supply.total), r.route, r.n, r.t); }
   // E4: money that a payment had spent before a reset is there again when the payment is re-included.
   for (const b of batches.values()) if (!seqOf.has(b.id)) for (const p of b.payments) if (p.paid && place.has(p.id)) {
