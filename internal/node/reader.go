@@ -162,14 +162,17 @@ func (r *reader) awaitPromises(ctx context.Context, roll chain.Hash) error {
 }
 
 func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding, summarized uint64) (err error) {
-	if page, err = r.withSummary(ctx, page, held, summarized); err != nil || (len(page.Entries) == 0 && page.Summary == nil && page.Notice == nil) {
+	if page, err = r.withSummary(ctx, page, held, summarized); err != nil {
 		return err
+	} else if len(page.Entries) == 0 && page.Summary == nil && page.Notice == nil {
+		return r.loop.call(ctx, func(rep *replica.Replica) { rep.Poll.Answered() })
 	}
 	return r.deliver(ctx, page)
 }
 
 func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) {
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		rep.Poll.Answered()
 		// A disputed hand-over would stay in the log for good.
 		if refusal = r.passOver("page", r.anchor.CheckUndisputed(rep.Poll.KeysAfter(&page))); refusal == nil {
 			refusal = errors.Join(rep.Poll.TakeSummary(&page), rep.Poll.TakeEntries(&page))

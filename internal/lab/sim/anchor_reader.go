@@ -160,6 +160,7 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	if r.answering = (chain.Hash{}); page.Roll != nil {
 		r.answering = *page.Roll
 	}
+	r.replica.Poll.Answered()
 	log := r.replica.Anchor()
 	known := log.Len()
 	r.mustFit(r.replica.Poll.TakeSummary(&page))

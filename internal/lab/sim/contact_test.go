@@ -148,3 +148,33 @@ func TestANodeThatMissesAResetStopsAnswering(t *testing.T) {
 		w.awaitLevel(late, commitLimit)
 	})
 }
+
+// Half of the stake still hear each other, but the anchor rescues the chain with the other half.
+func TestAHalfThatLosesTheAnchorTooSaysSoBeforeARescue(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 3, 3, ofValidators(6), func(w *world, _ *anchorGroup) {
+		w.finalizeBlock()
+		half := w.nodes[:3]
+		heals := []func(){w.cut(half, false, w.plan.seed%2 == 0)}
+		each(half, func(n *node) { heals = append(heals, cutFromAnchor(n)) })
+		w.within(rescueLimit, "the rescue", func() bool { return w.model.fork() == 1 })
+		each(half, func(n *node) { w.expect(isCutOff(n), "%s takes payments, while the chain goes on without it", n) })
+		w.finalizePayment(rescueLimit)
+		w.expectNeverCutOff(w.nodes[3:6])
+		for _, heal := range heals {
+			heal()
+		}
+		w.within(commitLimit, "they take payments again", func() bool { return !slices.ContainsFunc(half, isCutOff) })
+	})
+}
+
+func TestAnAnchorThatIsDownSendsNoClientAwayFromAQuorum(t *testing.T) {
+	t.Parallel()
+	play(t, 1, nil, func(w *world) {
+		w.finalizeBlock()
+		each(w.nodes, func(n *node) { w.untilHealed(cutFromAnchor(n)) })
+		w.nodes[3].kill()
+		w.runFor(30 * time.Second)
+		w.expectNeverCutOff(w.nodes)
+	})
+}

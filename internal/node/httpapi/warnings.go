@@ -167,7 +167,7 @@ func (o *Overview) judgeNode(v verdict) {
 	v.warn(o.OtherRelease && (!o.Ready || o.VotingStake < quorumOf(o.TotalStake)), "other_release",
 		"Some peers run a release that can't link to this node's, which is %s. Upgrade whichever is older.", o.Release)
 	v.warn(len(o.SentriesDown) > 0, "sentry_down", "The node has no link to its sentry %s. It can't vote once it has lost them all.", shortKeys(o.SentriesDown))
-	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
+	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, or from a quorum and the anchor, and is sending its clients elsewhere.")
 	v.warn(o.anchorUnreachable(), "anchor_unreachable",
 		"The node has not reached the anchor for %s, so it can't send proofs, and could not restart. Its log has the cause.", o.since(o.AnchorHeard))
 	v.warnUnfit(o.older(o.FinalDue, finalDelay) || (o.proofsStalled() && o.EntriesBehind > entriesInFlight), true, "final_behind",

@@ -19,6 +19,8 @@ const (
 	toldAtOnce = 32
 	// levelWithin is how far behind a node may be and still know whom to forward payments to.
 	levelWithin = 2 * time.Second
+	// strandedAfter is two polls' time, and half of what the anchor waits before a rescue.
+	strandedAfter = 10 * time.Second
 )
 
 // contact tells whether the chain could be going on without this node. It changes only what clients are told.
@@ -31,6 +33,8 @@ type contact struct {
 	set                  chain.Hash
 	// linked says that it has been in touch with a quorum since it started.
 	linked, cutOff bool
+	// stranded says that it hears neither a quorum nor the anchor, which may have rescued the chain with the rest.
+	stranded bool
 	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a restart.
 	tooFewVoted chain.Time
 }
@@ -69,6 +73,7 @@ func (m *Machine) stepContact(v *View) {
 		c.unsettled = v.Now
 	}
 	c.cert, c.set = v.HeadCert, v.Set.Hash()
+	m.noteStranding(v, !v.Follows && !allWell && m.isStranded(v))
 	if v.Follows {
 		return
 	}
@@ -89,6 +94,17 @@ func (m *Machine) stepContact(v *View) {
 		c.cutOff = false
 		m.cfg.Log.Info("no longer cut off", "fork", v.Fork, "height", v.Published)
 	}
+}
+
+func (m *Machine) isStranded(v *View) bool {
+	return v.MayRescue && m.readiness.caughtUp && v.Now.Sub(max(v.AnchorAnswered, m.contact.certified)) >= strandedAfter && !m.inTouch(v, v.Set)
+}
+
+func (m *Machine) noteStranding(v *View, stranded bool) {
+	if stranded && !m.contact.stranded && !m.contact.cutOff {
+		m.cfg.Log.Warn("cut off from the anchor and from a quorum: sending clients to other nodes", "fork", v.Fork, "height", v.Published)
+	}
+	m.contact.stranded = stranded
 }
 
 // level reports that the node is near the chain's head. Only statuses that came

@@ -60,6 +60,9 @@ type View struct {
 	Fork chain.Fork
 	// Fresh says that the anchor's log is at least as new as this start, and NewFork that Fork opened after it.
 	Fresh, NewFork bool
+	// AnchorAnswered is when a poll last came back, and MayRescue says that the anchor can go on without a quorum.
+	AnchorAnswered chain.Time
+	MayRescue      bool
 	// Echoes says that the anchor logs a challenge if it is asked to.
 	Echoes bool
 	// Saved is what the disk holds of the anchor's log, if the node inherits anything. Its Noted may be the checkpoint's height.
@@ -275,7 +278,7 @@ func (m *Machine) Publish(v *View) {
 	m.state = State{
 		Ready:  m.isReady(v),
 		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),
-		CutOff: m.contact.cutOff,
+		CutOff: m.contact.cutOff || m.contact.stranded,
 	}
 	m.state.AllWait = !m.state.Ready && m.contact.tooFewVoted > m.contact.since()
 	if m.state.Ready && (m.state.Voting || !v.Set.Has(m.cfg.Self)) {

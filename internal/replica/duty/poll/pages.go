@@ -23,6 +23,9 @@ func (p *Poller) KeysAfter(page *remote.Page) anchor.Keys {
 	return line
 }
 
+// Answered notes that a poll has come back, even with nothing.
+func (p *Poller) Answered() { p.Ready.AnchorAnswered = p.Now() }
+
 // TakeSummary takes a page's, if it has one. It comes before TakeEntries, since the entries may follow the summary.
 func (p *Poller) TakeSummary(page *remote.Page) (err error) {
 	switch {

@@ -55,6 +55,8 @@ type Config struct {
 // A Watch runs first and last in each step.
 type Watch struct {
 	Config
+	// AnchorAnswered is when a poll last came back.
+	AnchorAnswered chain.Time
 	// CutOffs counts the times that the node has found itself cut off.
 	CutOffs uint64
 }

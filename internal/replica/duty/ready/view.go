@@ -33,6 +33,7 @@ func (w *Watch) View() *startup.View {
 	if w.Peers.AnyMissedPulse() {
 		v.MissedPulse = w.Peers.MissedPulse
 	}
+	v.AnchorAnswered, v.MayRescue = w.AnchorAnswered, w.Anchor.Allows(release.Suspensions) && w.Anchor.Rules().SuspendAfter > 0
 	keys, _ := w.Freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), w.Anchor.Allows(release.Echoes)
 	v.NoVoids = !w.Spread.Owner.VoidsMayWait() && w.Anchor.Allows(release.NoVoidsMark)
