@@ -312,6 +312,12 @@ func TestAKeyThatSignsTwiceIsSuspendedForGood(t *testing.T) {
 		p.byzantine, p.tricks = 2, []string{twins, voteForAll}
 	}, func(w *world, _ *anchorGroup) {
 		liars := w.nodesWhere(func(n *node) bool { return n.byzantine })
+		// A node hears one twin at a time, so only by luck would it get both their values.
+		witness, z := pick(w.dice, w.nodesWhere((*node).honest)...), w.takeOver(liars, func() bool { return false })
+		at := chain.Position{Height: statusOf(witness).HeadHeight + 1, Step: chain.Prevote}
+		for range 2 {
+			z.vote([]*node{witness}, at, w.dice.hash())
+		}
 		w.awaitSuspended(anchoringLimit, liars...)
 		w.runFor(2 * attendance.ReturnAfter)
 		w.awaitSuspended(0, liars...)
