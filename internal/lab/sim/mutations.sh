@@ -224,6 +224,17 @@ random "a transaction's entries explain its balances" -transactions
 mutate internal/anchor/service/notices.go ' || s.lacksWitnesses() {' ' {'
 directed TestNoBlockOfARescueIsFinalUntilItHasWitnesses 'the script'
 
+# Without a forced withdrawal's yielding to a reset, or the voters' check that there was one.
+mutate internal/payments/ledger/force.go 'entry.IsStale(), ' ''
+directed TestAForcedWithdrawalNeverTakesWhatARevokedPaymentHadSpent "a forced withdrawal is its controller's, and yields to a reset"
+
+mutate internal/replica/duty/mandate/movements.go 'case m.mistakesFork(batch):' 'case false:'
+directed TestNoProposerFailsAForcedWithdrawalForAResetThatNeverCame "a forced withdrawal is its controller's, and yields to a reset"
+
+# Without the members' notes of a closing.
+mutate internal/anchor/service/closing.go 'lost != nil {' 'false {'
+directed TestOneMembersNoteKeepsAChainClosed 'nothing is final after the closing'
+
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict
 ! grep -rq --include=verdict ^MISSED "$scratch"

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func TestForcedWithdrawalsAmidASendersNoncesKeepItsBooksWhole(t *testing.T) {
+	n := newTestNode(t)
+	sender, escrow := n.Wallets[0].Public(), anchor.Escrow{}
+	move := func(m chain.Movement) {
+		escrow.Held = append(escrow.Held, anchor.HeldMovement{Movement: m, After: must.Get(escrow.Supply().After(new(m.Entry(escrow.Confirmed))))})
+		escrow.Confirmed++
+		n.Move(escrow)
+	}
+	move(chain.Movement{Kind: chain.MovementOpening, Amount: must.Get(n.Store.SumFinal())})
+	const payments = 6
+	for nonce := range uint64(payments) {
+		n.Commit(n.Pay(0, 1, 1, nonce))
+		order := chain.OrderKey{Number: 1 + nonce/2} // so every second one fails
+		move(chain.Movement{Kind: chain.MovementForced, To: chain.Key{7}, Amount: 2, Forcing: chain.Forcing{From: sender, Controller: sender, Order: order, MaxFee: 1000}})
+	}
+	n.Finalize(n.Head().Height)
+
+	n.keepArchive()
+	for _, base := range []chain.Height{0, n.Final} {
+		n.Prune(base)
+		for nonce := range uint64(payments) {
+			if got := get[api.AccountPayment](n, fmt.Sprintf("/v1/accounts/%s/nonces/%d", sender, nonce)); got.Payment.Nonce != nonce {
+				t.Errorf("nonce %d gives %+v", nonce, got)
+			}
+		}
+	}
+	all, _ := n.feedFrom("", api.MaxFeedPage)
+	balances := api.Balances{}
+	for _, p := range all {
+		balances.Add(&p)
+	}
+	for address, balance := range balances {
+		if account, _, _ := n.Store.Final(address); account.Balance != balance {
+			t.Errorf("%s has %d, and its postings give %d", address, account.Balance, balance)
+		}
+	}
+	if paid := slices.DeleteFunc(all, func(p api.Posting) bool { return p.Kind != api.PostedWithdrawal }); len(paid) != payments/2 {
+		t.Errorf("the withdrawals are %+v", paid)
+	}
+}
