@@ -40,21 +40,18 @@ func (g *Gatherer) auditOf(ballot chain.Ballot) *audit {
 }
 
 func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sheet) {
-	set, stake := g.cfg.Set(), chain.Stake(0)
-	counted := make([]bool, set.Len())
+	g.followStakes()
+	stake, counted := chain.Stake(0), make([]bool, len(g.others)+1)
 	for tag := range sheet.Votes {
 		voter := g.byTag[tag]
 		if tag == wire.TagOf(g.self.key) {
 			voter = g.self
 		}
-		if voter == nil {
-			continue
-		}
-		if seat, member := set.Index(voter.key); member && !counted[seat] {
-			counted[seat], stake = true, stake+set.At(seat).Stake
+		if voter != nil && !counted[voter.place] {
+			counted[voter.place], stake = true, stake+voter.stake
 		}
 	}
-	if !set.IsQuorum(stake) {
+	if !g.staked.IsQuorum(stake) {
 		return
 	}
 	switch a := g.auditOf(sheet.Ballot); {

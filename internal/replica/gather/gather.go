@@ -44,7 +44,7 @@ type Config struct {
 	// Status returns this node's.
 	Status  func() *wire.Status
 	SendAll func(links []chain.Key, m *wire.Message)
-	// Deliver takes a validator's own message, which came through a collector.
+	// Deliver takes a validator's own message, which came through a collector. It must not keep the message or its votes.
 	Deliver  func(from chain.Key, m *wire.Message)
 	Complain func(link chain.Key, err error)
 	// Accuse takes two values that a validator has signed at one position.
@@ -86,7 +86,7 @@ type Gatherer struct {
 // A validator is one that the node keeps a link to, or the node itself.
 type validator struct {
 	key chain.Key
-	// place is its index in others.
+	// place is its index in others, which this node follows.
 	place int
 	stake chain.Stake
 	peer  *peers.Peer
@@ -95,6 +95,8 @@ type validator struct {
 	ranks [wire.TrackCount]uint64
 	group uint64
 	said
+	// lastInLot is where its last vote, bulletin and run were in a lot to be checked.
+	lastInLot [3]int
 	// These count what it has failed to bring this node, in a row.
 	quorumsMissed, shardsMissed int
 }
@@ -158,6 +160,7 @@ func (g *Gatherer) Want(others []chain.Validator) {
 		g.others, byTag[wire.TagOf(v.key)] = append(g.others, v), v
 		g.setTakes(v, v.takes)
 	}
+	g.self.place = len(g.others)
 	g.byTag, g.reviewed, g.sites.surveyedAt, g.probes.chaseAt = byTag, 0, 0, 0
 }
 

@@ -1,7 +1,9 @@
 package gather
 
 import (
+	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -34,6 +36,8 @@ type item struct {
 	run      *wire.SignedRun
 	// status is the bulletin's, once that has been checked.
 	status *wire.Status
+	// first is where in its lot the first copy of it is.
+	first int
 }
 
 func (it *item) units() time.Duration {
@@ -43,21 +47,13 @@ func (it *item) units() time.Duration {
 	return time.Duration(1 + it.bulletin.Weight()/unitBytes)
 }
 
-func (it *item) claim(chainID chain.Hash) chain.Claim {
-	switch {
-	case it.bulletin != nil:
-		return it.bulletin.Claim(chainID, it.from.key)
-	case it.run != nil:
-		return it.run.Claim(chainID, it.from.key)
-	}
-	return it.vote.Claim(chainID, it.from.key)
-}
-
 // checks run one lot at a time, so that lots grow when the node is busy.
 type checks struct {
 	waiting []item
 	running bool
 	queued  map[*validator]time.Duration
+	// coming is about how many more the message in hand may add.
+	coming int
 }
 
 // OnPost takes a validator's own votes and bulletin, to be passed on.
@@ -87,6 +83,10 @@ func (g *Gatherer) OnCollection(collector chain.Key, m *wire.Collection) {
 		return
 	}
 	it := item{link: link, pair: m.Pair, hasty: m.Hasty}
+	g.checks.coming = len(m.Bulletins) + len(m.Runs)
+	for _, sheet := range m.Sheets {
+		g.checks.coming += sheet.Len()
+	}
 	for _, sheet := range m.Sheets {
 		g.noteSheet(link, m.Pair, sheet)
 		for tag, vote := range sheet.Votes {
@@ -105,13 +105,14 @@ func (g *Gatherer) OnCollection(collector chain.Key, m *wire.Collection) {
 
 func (g *Gatherer) take(it item) {
 	c := &g.checks
+	c.coming = max(c.coming-1, 0)
 	if it.from == nil || !g.needsCheck(it) || it.from.checked.isSpent(g.now()) || c.queued[it.link] > maxQueued {
 		return
 	}
 	if c.queued == nil {
 		c.queued = map[*validator]time.Duration{}
 	}
-	c.waiting = append(c.waiting, it)
+	c.waiting = append(slices.Grow(c.waiting, min(c.coming+1, maxQueued)), it)
 	c.queued[it.link] += it.units()
 }
 
@@ -142,6 +143,7 @@ func (g *Gatherer) startCheck() {
 	if !c.running {
 		return
 	}
+	markCopies(lot)
 	g.cfg.Jobs.Beside(func() func() {
 		forged := check(g.cfg.ChainID, g.cfg.Verifier, lot)
 		return func() {
@@ -151,33 +153,73 @@ func (g *Gatherer) startCheck() {
 	})
 }
 
+// markCopies finds what twins have both brought.
+func markCopies(lot []item) {
+	for i := range lot {
+		it := &lot[i]
+		last := &it.from.lastInLot[0]
+		if it.bulletin != nil {
+			last = &it.from.lastInLot[1]
+		} else if it.run != nil {
+			last = &it.from.lastInLot[2]
+		}
+		if *last >= i || !lot[*last].isSame(it) {
+			*last = i
+		}
+		it.first = *last
+	}
+}
+
+func (it *item) isSame(other *item) bool {
+	switch a, b := it.bulletin, other.bulletin; {
+	case it.from != other.from:
+		return false
+	case a != nil || b != nil:
+		return a != nil && b != nil && a.Stamp == b.Stamp && a.Signature == b.Signature && bytes.Equal(a.Status, b.Status)
+	case it.run != nil || other.run != nil:
+		return reflect.DeepEqual(it.run, other.run)
+	}
+	return it.vote == other.vote
+}
+
 // check verifies each signature once, and decodes the bulletins. It runs beside the deciding loop.
 func check(chainID chain.Hash, verifier chain.Verifier, lot []item) (forged []bool) {
-	var claims []chain.Claim
-	known, claimOf := make(map[chain.Claim]int, len(lot)), make([]int, len(lot))
+	claims, claimed := make([]chain.Claim, 0, len(lot)), make([]int, 0, len(lot))
+	var ballot chain.Ballot
+	digest := ballot.Digest(chainID)
 	for i := range lot {
-		claim := lot[i].claim(chainID)
-		at, repeated := known[claim]
-		if !repeated {
-			at, known[claim], claims = len(claims), len(claims), append(claims, claim)
-			if b, status := lot[i].bulletin, new(wire.Status); b != nil && codec.Decode(b.Status, status) == nil && status.Stamp == b.Stamp {
-				lot[i].status = status
+		it := &lot[i]
+		switch {
+		case it.first != i:
+			continue
+		case it.bulletin != nil:
+			claims = append(claims, it.bulletin.Claim(chainID, it.from.key))
+			if status := new(wire.Status); codec.Decode(it.bulletin.Status, status) == nil && status.Stamp == it.bulletin.Stamp {
+				it.status = status
 			}
+		case it.run != nil:
+			claims = append(claims, it.run.Claim(chainID, it.from.key))
+		default:
+			if it.vote.Ballot != ballot {
+				ballot, digest = it.vote.Ballot, it.vote.Digest(chainID)
+			}
+			claims = append(claims, chain.Claim{Key: it.from.key, Digest: digest, Signature: it.vote.Signature})
 		}
-		claimOf[i] = at
+		claimed = append(claimed, i)
 	}
-	bad := make([]bool, len(claims))
+	forged = make([]bool, len(lot))
 	for _, at := range verifier.Forged(claims) {
-		bad[at] = true
+		forged[claimed[at]] = true
 	}
-	for _, at := range claimOf {
-		forged = append(forged, bad[at])
+	for i := range lot {
+		forged[i] = forged[lot[i].first]
 	}
 	return forged
 }
 
 // open acts on a checked lot. A collector checks all that it passes on, so a forgery is the fault of the link that brought it.
 func (g *Gatherer) open(lot []item, forged []bool) {
+	m, votes := new(wire.Message), make([]chain.Vote, 1)
 	for i, it := range lot {
 		switch {
 		case forged[i] && !g.forgers.Has(g.now(), it.link.key):
@@ -192,14 +234,16 @@ func (g *Gatherer) open(lot []item, forged []bool) {
 			if rival := it.from.keep(it.vote); rival != nil {
 				g.cfg.Accuse(it.from.key, *rival, it.vote)
 			}
-			g.cfg.Table.NoteVote(it.from.key, it.vote.Position)
-			g.pass(it, wire.News{Votes: []chain.Vote{it.vote}})
+			g.cfg.Table.NoteVote(g.peerOf(it.from), it.vote.Position)
+			votes[0], *m = it.vote, wire.Message{Votes: votes}
+			g.pass(it, m)
 		case it.status != nil:
 			it.from.stamp = it.bulletin.Stamp
 			// A newer one may have come straight.
 			p := g.peerOf(it.from)
 			it.straight = it.straight || (p != nil && p.Status.Stamp >= it.status.Stamp)
-			g.pass(it, wire.News{Status: it.status})
+			*m = wire.Message{Status: it.status}
+			g.pass(it, m)
 		default:
 			it.from.checked.spend(g.now(), it.units()*checkCost)
 		}
@@ -207,10 +251,10 @@ func (g *Gatherer) open(lot []item, forged []bool) {
 	g.sendDueBundles()
 }
 
-func (g *Gatherer) pass(it item, news wire.News) {
+func (g *Gatherer) pass(it item, m *wire.Message) {
 	it.from.checked.spend(g.now(), it.units()*checkCost)
 	g.collect(it)
 	if !it.straight {
-		g.cfg.Deliver(it.from.key, news.Alone())
+		g.cfg.Deliver(it.from.key, m)
 	}
 }

@@ -43,7 +43,7 @@ func (a *allowance) spend(now chain.Time, cost time.Duration) {
 
 // voteFor returns the checked vote for a ballot.
 func (s *said) voteFor(ballot *chain.Ballot) (chain.Vote, bool) {
-	for i := len(s.votes) - 1; i >= 0; i-- {
+	for i := len(s.votes) - 1; i >= 0 && s.votes[i].Compare(ballot.Position) >= 0; i-- {
 		if s.votes[i].Ballot == *ballot {
 			return s.votes[i], true
 		}
@@ -56,14 +56,19 @@ func (s *said) isPast(at chain.Position) bool {
 	return len(s.votes) == votesKept && at.Compare(s.votes[0].Position) < 0
 }
 
-// keep takes a vote for a new ballot, and returns any other at its position.
+// keep takes a vote for a new ballot that is not past, and returns any other at its position.
 func (s *said) keep(vote chain.Vote) (rival *chain.Vote) {
-	at, found := slices.BinarySearchFunc(s.votes, vote.Position, func(v chain.Vote, p chain.Position) int { return v.Compare(p) })
-	if found {
-		rival = new(s.votes[at])
+	at := len(s.votes)
+	for at > 0 && s.votes[at-1].Compare(vote.Position) > 0 {
+		at--
+	}
+	if at > 0 && s.votes[at-1].Position == vote.Position {
+		rival = new(s.votes[at-1])
+	}
+	if len(s.votes) == votesKept {
+		s.votes, at = slices.Delete(s.votes, 0, 1), at-1
 	}
 	s.votes = slices.Insert(s.votes, at, vote)
-	s.votes = slices.Delete(s.votes, 0, max(len(s.votes)-votesKept, 0))
 	return rival
 }
 

@@ -3,13 +3,13 @@ package network
 import (
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/gather"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -79,7 +79,8 @@ func (n *Network) deliverCollected(from chain.Key, m *wire.Message) {
 
 // reliesOnEnvelopes reports that a stall may be their fault.
 func (n *Network) reliesOnEnvelopes() bool {
-	return !n.Gatherer.InUse() || n.sendsStraight() || slices.ContainsFunc(n.connected, func(p *Peer) bool { return p.Indirect && p.Status.Spared == 0 })
+	needsThem := func(p *peers.Peer) bool { return p.Indirect && p.Status.Spared == 0 }
+	return !n.Gatherer.InUse() || n.sendsStraight() || n.enveloped.Any(n.cfg.Table, struct{}{}, needsThem)
 }
 
 // Sites returns how many peers take a track straight, on average, or 0 if there are no collectors to rely on.

@@ -95,6 +95,7 @@ type Network struct {
 	peers     map[chain.Key]*Peer
 	connected []*Peer
 	overlay   *overlay.Overlay
+	enveloped peers.Census[struct{}]
 
 	// wanted are the members of the sets at cursors, as of connectedAt.
 	wanted      map[chain.Key]bool

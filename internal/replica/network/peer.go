@@ -24,7 +24,7 @@ func (p *Peer) follows() bool { return p.Status.InTree && p.Guest() }
 // NoteSigned keeps the newest message that the peer has signed.
 func (p *Peer) NoteSigned(vote chain.Vote) {
 	if p.Newest == nil || vote.Compare(p.Newest.Position) > 0 {
-		p.Newest = &vote
+		p.Newest = new(vote)
 	}
 }
 

@@ -47,6 +47,9 @@ func (t *Table) Ask(p *Peer, want wire.Want) {
 	if len(p.asked) >= openQuestions {
 		maps.DeleteFunc(p.asked, func(_ Question, a asked) bool { return a.number+openQuestions/2 < t.questions })
 	}
+	if p.asked == nil {
+		p.asked = map[Question]asked{}
+	}
 	p.asked[QuestionOf(want)] = asked{number: t.questions, want: want}
 	t.asks = append(t.asks, Ask{p.Key, want})
 }
@@ -70,6 +73,9 @@ func (p *Peer) Owes(q Question) bool {
 func (p *Peer) Answered(q Question) bool {
 	_, open := p.asked[q] // its refusal may have been of an earlier try
 	delete(p.asked, q)
+	if len(p.asked) == 0 {
+		p.asked = nil // most peers are asked only at a start, and an empty map takes a kilobyte
+	}
 	if open && q.Batch != (chain.Hash{}) {
 		p.doubtedUntil = 0
 	}

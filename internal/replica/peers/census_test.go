@@ -35,7 +35,7 @@ func TestACensusAgreesWithALookAtEveryPeer(t *testing.T) {
 			case 1:
 				table.Down(key)
 			case 2:
-				table.NoteVote(key, chain.Position{Height: height})
+				table.NoteVote(table.Get(key), chain.Position{Height: height})
 			default:
 				table.Hear(key, &wire.Status{Height: height})
 			}

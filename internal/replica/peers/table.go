@@ -94,7 +94,7 @@ func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
 func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p := t.byKey[key]
 	if p == nil {
-		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}, silence: newSilence()}
+		p = &Peer{Key: key, weight: t.weigh(key), silence: newSilence()}
 		t.byKey[key] = p
 		t.seat(key, p)
 	}
@@ -151,8 +151,9 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 }
 
 // NoteVote raises a peer's status to the height that a vote shows it to have reached. Collectors bring votes more often than statuses.
-func (t *Table) NoteVote(from chain.Key, at chain.Position) {
-	if p := t.byKey[from]; p != nil && p.HasStatus && p.Status.Fork == at.Fork && at.Height > 0 && p.Status.Height < at.Height-1 {
+// p may be nil.
+func (t *Table) NoteVote(p *Peer, at chain.Position) {
+	if p != nil && p.HasStatus && p.Status.Fork == at.Fork && at.Height > 0 && p.Status.Height < at.Height-1 {
 		p.Status.Height, p.Status.Wish, p.Status.Valid = at.Height-1, 0, 0
 		t.changes.note(p)
 	}

@@ -59,6 +59,8 @@ type Watch struct {
 	AnchorAnswered chain.Time
 	// CutOffs counts the times that the node has found itself cut off.
 	CutOffs uint64
+
+	view startup.View
 }
 
 // Step steps the machine, and does what that asks for. The chain must be open.

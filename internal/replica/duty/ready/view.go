@@ -11,10 +11,11 @@ import (
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
-// View describes the node to the machine.
+// View describes the node to the machine. It holds until the next call.
 func (w *Watch) View() *startup.View {
 	forkBlock := w.ForkBlock()
-	v := &startup.View{
+	v := &w.view
+	*v = startup.View{
 		Now: w.Now(), Fork: w.Fork(), ForkBlock: forkBlock.Height, Fresh: w.Freshness.Fresh(), NewFork: w.Freshness.NewFork(),
 		Head: w.Chain.Head(), HeadCert: w.Chain.HeadCert(), Valid: w.Height.Evidence.Valid(), Set: w.Height.Set, Registrations: w.Anchor.Registrations(),
 		Published: w.Chain.Published().Height, Final: w.Chain.Final().Height, Checkpoint: w.Anchor.Checkpoint().Height, Tempo: w.Chain.Tempo(),
