@@ -85,9 +85,12 @@ func (r *Roster) putLast(p *Reporter) {
 
 func (r *Roster) add(key chain.Key, now chain.Time) *Reporter {
 	if r.byKey[key] == nil {
-		r.forgetGuests(now)
-		r.byKey[key] = &Reporter{Key: key}
-		r.list = append(r.list, r.byKey[key])
+		p := &Reporter{Key: key}
+		// Members need no room, and a look at all for each of them would cost a large set more than its reports do.
+		if r.Share(p) == 0 || len(r.list)%guestsKept == 0 {
+			r.forgetGuests(now)
+		}
+		r.byKey[key], r.list = p, append(r.list, p)
 	}
 	return r.byKey[key]
 }
