@@ -161,11 +161,12 @@ func TestEachOfManyOwnersCutsOneRunForEachQuickBlock(t *testing.T) {
 		crowd := w.gatherCrowd()
 		crowd.overdrafts, crowd.swapped = 0, 0
 		crowd.offer(1500, 4*time.Second)
-		began, first, runs := w.now, w.model.head().Height, 0
+		began, first, runs, confirmations := w.now, w.model.head().Height, 0, 0
 		stop := w.drop(func(_, to *node, m *wire.Message) bool {
 			if to == w.nodes[0] && m.Run != nil {
 				runs++
 			}
+			confirmations += min(len(m.Checked), 1)
 			return false
 		})
 		w.runFor(3 * time.Second)
@@ -175,6 +176,7 @@ func TestEachOfManyOwnersCutsOneRunForEachQuickBlock(t *testing.T) {
 		block, wait := ended.Sub(began)/time.Duration(blocks), crowd.wait(0.99, began, ended)
 		t.Logf("%d runs in %d blocks of %s, and a p99 of %s", runs, blocks, block, wait)
 		w.expect(runs > 0 && runs <= (blocks+1)*(validators-1), "%d blocks took %d runs", blocks, runs)
+		w.expect(confirmations > 0 && confirmations <= blocks*validators*5/4, "%d blocks took %d confirmations", blocks, confirmations)
 		// A payment may wait for its node's beat, cross to its owner, just miss a run, and cross again.
 		w.expect(wait < 200*time.Millisecond+3*block, "the p99 is %s, with blocks %s apart", wait, block)
 	})

@@ -37,10 +37,15 @@ type cadence struct {
 	cutAt            chain.Time
 }
 
+// goByVotes reports that runs are cut and confirmed once for each block.
+func (r *Runs) goByVotes() bool {
+	return isQuick(r.Turns.Interval()) && r.Turns.Set().Len() >= manyOwners && !r.Lagging()
+}
+
 // timeRun reports whether a beat would cut a run now, and whether one must begin for that. A batch's run leaves with the
 // prevote on the height before, so that it crosses and is checked during the votes, when the cores have little else to do.
 func (o *Owner) timeRun(round Round) (cuts, begins bool) {
-	if !isQuick(o.Turns.Interval()) || o.Turns.Set().Len() < manyOwners || o.runs.Lagging() || o.hurried {
+	if !o.runs.goByVotes() || o.hurried {
 		return true, false
 	}
 	c, height, due := &o.cadence, o.Turns.Present().Height, round.Due
@@ -52,6 +57,14 @@ func (o *Owner) timeRun(round Round) (cuts, begins bool) {
 	}
 	begins, c.triedFor = c.triedFor != height, height
 	return true, begins
+}
+
+// beatAfter is sooner while most beats cut no run, since those add few packets, and each payment waits for one.
+func (o *Owner) beatAfter(now chain.Time, early time.Duration) chain.Time {
+	if o.runs.goByVotes() {
+		return now.Add(quickBeatGap / 2)
+	}
+	return nextBeat(now, o.Turns.Interval(), early)
 }
 
 // nextBeat returns the first beat after now, of a node whose beats all come early by some time.

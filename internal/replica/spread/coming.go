@@ -19,6 +19,8 @@ type Round struct {
 	Ahead bool
 	// After is the last batch that a carry must take over before any fresh one, or 0.
 	After uint64
+	// Precommitted says that this node's last vote at its height is a precommit.
+	Precommitted bool
 }
 
 // coming remembers how much this node has told each coming proposer.
@@ -42,6 +44,8 @@ type comingTurn struct {
 	// mark is that of the last thing that the turn was told, and count how many it has been.
 	mark  uint64
 	count int
+	// toldAt is when it was last told something, since its cut came near.
+	toldAt chain.Time
 	// withheld is what the mark may have passed over.
 	withheld withheld
 }

@@ -117,11 +117,14 @@ func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
 		n.owners[key] = &namedOwner{
 			source: n.grant(runs.Pool.RationOf(runs.credit.rations(key))),
 			part:   int(runs.credit.base(key)),
-			trust:  leastTrust + int(runs.credit.base(key))/16,
+			trust:  runs.firstTrust(key),
 		}
 	}
 	return n.owners[key]
 }
+
+// firstTrust is what an owner has at the start of a turn.
+func (r *Runs) firstTrust(owner chain.Key) int { return leastTrust + int(r.credit.base(owner))/16 }
 
 // trusts reports that a run may be named unconfirmed, since waiting would cost every block a hop.
 // An owner earns trust with its confirmed runs, so one that shows its runs to the proposer alone gets little.

@@ -16,13 +16,13 @@ type Witness struct {
 	next chain.Time
 }
 
-// Next returns what to tell. A turn hears of each run once: when it comes near, and after that on each beat.
+// Next returns what to tell. A turn hears of each run once.
 func (w *Witness) Next(round Round) (sends []Send) {
 	if len(w.runs.live) == 0 || !w.Turns.Set().Has(w.Self) {
 		return nil
 	}
 	for _, t := range w.within(round, beatLeads[len(beatLeads)-1]) {
-		if t.proposer == w.Self || t.mark == w.runs.checked || (t.mark > 0 && !w.Clock.Reached(w.next)) {
+		if t.proposer == w.Self || t.mark == w.runs.checked || !w.isDue(t, round) {
 			continue
 		}
 		var names []byte
@@ -32,6 +32,9 @@ func (w *Witness) Next(round Round) (sends []Send) {
 			}
 		}
 		t.mark = w.runs.checked
+		if w.cutsNext(t, round) {
+			t.toldAt = w.Clock.Now()
+		}
 		if len(names) > 0 {
 			sends = append(sends, Send{t.proposer, wire.About(wire.Checked(names))})
 		}
@@ -43,6 +46,25 @@ func (w *Witness) Next(round Round) (sends []Send) {
 		}
 	}
 	return sends
+}
+
+// isDue tells a turn when it comes near, and after that on each beat. Where owners cut by votes, that would be a dozen
+// messages from every node, for runs that the proposer takes on trust. So those wait for the precommit, which it cuts after.
+func (w *Witness) isDue(t *comingTurn, round Round) bool {
+	if !w.runs.goByVotes() || round.After > 0 {
+		return t.mark == 0 || w.Clock.Reached(w.next)
+	}
+	if w.cutsNext(t, round) && w.Clock.Reached(t.toldAt.Add(longestRunGap)) {
+		return true
+	}
+	// An owner may have two runs in a batch.
+	isLarge := func(held *run) bool { return held.mark > t.mark && 2*held.count() > w.runs.firstTrust(held.origin) }
+	return w.Clock.Reached(w.next) && slices.ContainsFunc(w.runs.live, isLarge)
+}
+
+// cutsNext reports that this node has no vote left to cast before a turn's batch is cut.
+func (w *Witness) cutsNext(t *comingTurn, round Round) bool {
+	return round.Precommitted || t.at.Height == w.Turns.Present().Height
 }
 
 // witnesses are the validators of a set that say that they have checked a run.

@@ -89,6 +89,7 @@ func (c *Courier) worksOnLateBlock() bool {
 func (c *Courier) offeringRound() spread.Round {
 	h := c.Height.State
 	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil, Voted: len(h.Mine) > 0}
+	round.Precommitted = round.Voted && h.Mine[len(h.Mine)-1].Step == chain.Precommit
 	if c.PaymentsOverdue() {
 		round.Due, round.NextDue = c.Now(), h.Began.Add(c.BlockInterval()) // only an idle block waits to be due
 	}
