@@ -36,7 +36,7 @@ func newBench(b *testing.B) *bench {
 	root, err := ledger.Root(testWallets(*wallets, 1e9), ledgertest.FeeAccount)
 	must.Pass(b, err)
 	n := &bench{b: b, path: b.TempDir(), rng: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, *wallets),
-		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 1 << 20, LedgerRoot: root}}
+		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 1 << 20, OrderTable: chain.DefaultOrderTable, LedgerRoot: root}}
 	debug.FreeOSMemory()
 	n.open()
 	n.refs = []chain.BatchRef{n.Base().Tip}
