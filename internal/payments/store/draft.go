@@ -32,6 +32,8 @@ type Draft struct {
 	ids       []chain.Hash
 	// transactions are those that have entered.
 	transactions []*tx.Signed
+	// unhashed are the entries whose IDs the present Append has yet to fill in.
+	unhashed []int
 	// room is what has entered takes of the limit.
 	room int
 	// caughtUp counts the payments that the sealer and the record have been shown.
@@ -106,6 +108,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 			}
 			return d.room < d.limit
 		})
+		d.hashEntries()
 	})
 	return nil
 }
@@ -151,8 +154,20 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 		d.body, d.ids = chain.AppendEntry(d.body, p, result), append(d.ids, *id)
 		return
 	}
-	d.body, d.ids = tx.Of(p).AppendEntries(d.body, d.ids, d.execution.Effect())
-	d.transactions = append(d.transactions, tx.Of(p))
+	t := tx.Of(p)
+	d.body, d.ids = t.AppendBody(d.body, d.execution.Effect()), append(d.ids, t.ID())
+	for range t.Entries() - 1 {
+		d.unhashed, d.ids = append(d.unhashed, d.Len()), append(d.ids, chain.Hash{})
+	}
+	d.transactions = append(d.transactions, t)
+}
+
+// hashEntries fills in the IDs of transactions' entries. Many together use all the lanes and cores, and one transaction's would use neither.
+func (d *Draft) hashEntries() {
+	if len(d.unhashed) > 0 {
+		chain.FillEntryIDs(d.ids, d.transactions[0].Envelope().Chain, d.body, d.unhashed)
+		d.unhashed = d.unhashed[:0]
+	}
 }
 
 // attached copies the transactions' bytes only once, since a list that grew would copy them five times.
