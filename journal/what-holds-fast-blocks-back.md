@@ -46,6 +46,8 @@ It took 15 minutes. With collectors it was stopped unfinished after 40. Every pa
 
 With a pass that takes 25 ms of simulated time, it had met its limits on messages and on the time of a block, and had just reached the reset, when it was stopped after 25 minutes. `TestSeeds` took 39 minutes beside the other tests.
 
+It now passes with passes that take no time: see [the cost of a pass](cost-of-a-pass.md).
+
 ## Failures on a starved machine
 
 The host took 28 to 51% of the machine's time during these runs, so they may say nothing of the code.

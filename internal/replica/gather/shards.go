@@ -27,9 +27,12 @@ type delivery struct {
 }
 
 // PassOn sends a message to this node's audience on its tracks. The caller has checked it, and passes it only once.
-func (g *Gatherer) PassOn(m *wire.Message) {
+func (g *Gatherer) PassOn(m *wire.Message) { g.PassOnBut(m, func(chain.Key) bool { return false }) }
+
+// PassOnBut is PassOn, less those that have been sent the message already.
+func (g *Gatherer) PassOnBut(m *wire.Message, has func(chain.Key) bool) {
 	if g.collects(m.Tracks) {
-		g.cfg.SendAll(g.audience(m.Tracks), m)
+		g.cfg.SendAll(slices.DeleteFunc(g.audience(m.Tracks), has), m)
 	}
 	at, layout := turnOf(m)
 	// Liars have some later round at most heights, and may send any number of parts.

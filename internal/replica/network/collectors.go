@@ -44,11 +44,18 @@ func (n *Network) Announce(news wire.News, hasty bool) {
 // SendOn sends a message to the peers that take any of some tracks straight, or to all if the round is late.
 func (n *Network) SendOn(tracks wire.Tracks, m *wire.Message) {
 	straight := n.sendsStraight()
-	n.sendWhere(m, func(p *Peer) bool { return !p.follows() && (straight || p.Status.Spared&tracks != tracks) })
+	n.sendWhere(m, func(p *Peer) bool { return p.isSent(tracks, straight) })
 	// A node that has collectors needs no envelope even for its own tracks, since it listens to another site too.
 	n.sendOnceSigned(n.overlay.BroadcastWhere(n.now(), m, func(key chain.Key) bool {
 		return straight || n.peers[key] == nil || n.peers[key].Status.Spared == 0
 	}))
+}
+
+// SendShare sends a shard or a proposal of this node's own on its tracks. A collector that listens here too gets one copy.
+func (n *Network) SendShare(m *wire.Message) {
+	n.SendOn(m.Tracks, m)
+	straight := n.sendsStraight()
+	n.Gatherer.PassOnBut(m, func(key chain.Key) bool { return n.peers[key] != nil && n.peers[key].isSent(m.Tracks, straight) })
 }
 
 // Silent notes a link that was dropped for its silence. A validator that collectors still bring stays a peer,

@@ -21,6 +21,11 @@ type Peer struct {
 
 func (p *Peer) follows() bool { return p.Status.InTree && p.Guest() }
 
+// isSent reports that a message on some tracks goes to the peer from its sender.
+func (p *Peer) isSent(tracks wire.Tracks, toAll bool) bool {
+	return !p.follows() && (toAll || p.Status.Spared&tracks != tracks)
+}
+
 // NoteSigned keeps the newest message that the peer has signed.
 func (p *Peer) NoteSigned(vote chain.Vote) {
 	if p.Newest == nil || vote.Compare(p.Newest.Position) > 0 {

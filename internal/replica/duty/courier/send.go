@@ -24,8 +24,7 @@ func (c *Courier) Deal(plan spread.Plan, proposal *wire.Proposal) wire.Round {
 func (c *Courier) SendEach(sends []spread.Send) {
 	for _, send := range sends {
 		if m := send.Message; m.Tracks != 0 {
-			c.Net.SendOn(m.Tracks, m)
-			c.Net.Gatherer.PassOn(m)
+			c.Net.SendShare(m)
 		} else {
 			c.Net.Send(send.To, m)
 		}
