@@ -20,11 +20,15 @@ type News struct {
 func About(subject Subject) *Message { return News{}.With(subject) }
 
 // Alone returns the message for news with no subject.
-func (n News) Alone() *Message {
-	return &Message{
+func (n News) Alone() *Message { return n.AloneIn(new(Message)) }
+
+// AloneIn is Alone in the place of a message that nobody has kept.
+func (n News) AloneIn(m *Message) *Message {
+	*m = Message{
 		Status: n.Status, Votes: n.Votes, Unheard: n.Unheard,
 		Summary: n.Summary, Entries: n.Entries, AnchorNotice: n.AnchorNotice, Handovers: n.Handovers,
 	}
+	return m
 }
 
 // With returns the message for news and a subject, which may be nil.

@@ -235,15 +235,14 @@ func (g *Gatherer) open(lot []item, forged []bool) {
 				g.cfg.Accuse(it.from.key, *rival, it.vote)
 			}
 			g.cfg.Table.NoteVote(g.peerOf(it.from), it.vote.Position)
-			votes[0], *m = it.vote, wire.Message{Votes: votes}
-			g.pass(it, m)
+			votes[0] = it.vote
+			g.pass(it, wire.News{Votes: votes}.AloneIn(m))
 		case it.status != nil:
 			it.from.stamp = it.bulletin.Stamp
 			// A newer one may have come straight.
 			p := g.peerOf(it.from)
 			it.straight = it.straight || (p != nil && p.Status.Stamp >= it.status.Stamp)
-			*m = wire.Message{Status: it.status}
-			g.pass(it, m)
+			g.pass(it, wire.News{Status: it.status}.AloneIn(m))
 		default:
 			it.from.checked.spend(g.now(), it.units()*checkCost)
 		}
