@@ -1,6 +1,6 @@
 # Quick blocks at busy rates
 
-**Problem.** Among 150 validators of 2 cores, at 25,000 a second with half transactions, the slowest 1% of payments were final after 3.1 s. The target is 1 s, on 4 cores. This entry reads [that run's](where-the-time-goes.md#with-fast-blocks) logs block by block. None of the steps below has been measured among 150 since.
+**Problem.** Among 150 validators of 2 cores, at 25,000 a second with half transactions, the slowest 1% of payments were final after 3.1 s. The target is 1 s, on 4 cores. This entry reads [that run's](where-the-time-goes.md#with-fast-blocks) logs block by block. None of the steps below has been measured among 150.
 
 ## What the logs show
 
@@ -13,7 +13,7 @@
 
 So the steady p99 to `final` was about 1.3 s. It is about 440 ms and two blocks: a payment crosses to its owner, just misses a run, waits a block for the next, and then for that one's own block. A p99 of 1 s thus needs blocks of 280 ms with no slow one among them, and they took 350.
 
-Voters now [need not wait for the proposer's execution](cutting-ahead.md), and slow validators [cede their turns](deputies.md). Those were built for the calm day, and bear on the second and third rows.
+Voters now [need not wait for the proposer's execution](cutting-ahead.md), and slow validators [cede their turns](deputies.md). Those were built for the calm day, and bear on the second and third rows. One more run among 150, at `78f9338e`, had both and none of the steps below. Its p99 to `final` was 1.02 s after the start, and 3.8 s in it. That load began on an idle chain. The first batch had 6,433 entries, too few to turn it busy. The second spelled out 2.5 MB and took 1.3 s, and the fourth spelled out 2.1 MB more of offers that runs had too.
 
 ## The steps
 
@@ -49,6 +49,6 @@ The new median is 3% lower, and well inside the old build's range. So no fall sh
 
 ## What is left
 
-- **A sudden rise on a quiet chain.** Turning busy on one large batch would also turn a calm chain busy after a stall, which costs it a hop for 5 s. A smaller limit on what a proposer spells out would hide the rate that the rule goes by. The proposer's word that it left offers waiting could tell the two apart. That is not built.
+- **A sudden rise on a quiet chain.** Turning busy on one large batch would also turn a calm chain busy after a stall, which costs it a hop for 5 s. A smaller limit on what a proposer spells out would hide the rate that the rule goes by. The proposer's word that it left offers waiting could tell the two apart. That is not built. [A rival](alternatives/fewer-offers-in-a-quick-batch.patch) limits a large set's batch to 8,192 offered entries, and turns the chain busy at three quarters of that. In the run above it would have done so 1.3 s sooner, and at 3,000 a second it would also do so after any stall of a second. The simulator, at an eighth of the sizes, shows neither the slow start nor a gain: a p99 of 490, 670 and 580 ms without it, and 500, 670 and 690 with it. So it waits for a run among 150.
 - **Executing the next batch during the votes,** for batches of runs. Runs can't be named until the batch before has settled them.
 - 100,000 a second on 4 cores has not been run.
