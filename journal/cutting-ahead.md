@@ -25,3 +25,26 @@ The proposer lines its offers up on the state before the parent, since its ledge
 - A voter can't pass an unsigned block on to one that lacks it. So voters do this only while their last three heights were quick, and a hostile proposer gets it once in a streak.
 - Each payment is offered to one more proposer.
 - There are half as many blocks again, and each costs every node its votes.
+
+## What it gains by itself
+
+Both sides have deputies. `BenchmarkCalmDay` gave these for two seeds, in milliseconds to the first commit. A batch costs the simulator almost nothing, so the guess that waits would fall there too was wrong: a payment waits less for its cut, and as much longer for its block.
+
+| | A typical block | The slowest | A typical payment | The p99 in the worst 10 s |
+|---|---|---|---|---|
+| Cut after the commit | 168, 168 | 228, 245 | 290, 290 | 480, 460 |
+| Cut ahead | 134, 147 | 163, 177 | 300, 310 | 460, 470 |
+
+`bench/scenarios/calm-day-40.toml` ran for 22 s on one machine of 32 cores, with the builds in turn. Its host kept the cores waiting in some runs.
+
+| | Cut after the commit | Cut ahead |
+|---|---|---|
+| Seconds that the cores waited for the host | 62, 6, 5 | 45, 28, 45 |
+| p99 to `committed`, s | 0.46, 0.33, 0.34 | 0.34, 0.34, 0.33 |
+| Worst final wait, s | 0.59, 0.43, 0.46 | 0.48, 0.45, 0.47 |
+| Blocks | 159, 176, 178 | 225, 226, 224 |
+| A validator's cores | 0.36, 0.34, 0.33 | 0.38, 0.39, 0.38 |
+
+So it gains nothing where machines are quick and a block already takes 125 ms, and it costs a seventh more CPU. It kept that pace on robbed cores, where the one such run without it did not.
+
+Among 36 simulated validators, neither this nor the deputies changed what a failure costs. With the central site cut off for 5 s, the worst wait to a commit was 1.41, 1.38 and 1.34 s without both, and 1.45, 1.32 and 1.40 with them. With two sites apart it was 0.61, 1.00 and 0.65, and 0.57, 0.76 and 0.91.
