@@ -48,3 +48,18 @@ Both sides have deputies. `BenchmarkCalmDay` gave these for two seeds, in millis
 So it gains nothing where machines are quick and a block already takes 125 ms, and it costs a seventh more CPU. It kept that pace on robbed cores, where the one such run without it did not.
 
 Among 36 simulated validators, neither this nor the deputies changed what a failure costs. With the central site cut off for 5 s, the worst wait to a commit was 1.41, 1.38 and 1.34 s without both, and 1.45, 1.32 and 1.40 with them. With two sites apart it was 0.61, 1.00 and 0.65, and 0.57, 0.76 and 0.91.
+
+## Among 150
+
+These are one run each on the same machines, at 3,000 a second. Waits are in milliseconds, typical and for the slowest 1%.
+
+| | Deputies alone, `64d14045` | And cut ahead, `78f9338e` |
+|---|---|---|
+| A block | About 150 | 103, and at worst 136 |
+| Until the cut | 111 / 229 | 89 / 184 |
+| From then to `committed` | 157 / 207 | 160 / 190 |
+| In all, to `committed` | 269 / 415 | 249 / 354 |
+| From then to `final` | 87 / 151 | 121 / 175 |
+| Worst final wait at the four clients, s | 0.54 to 0.59 | 0.44, 0.46, 0.50, 0.53 |
+
+Every batch was cut ahead, and a validator spent nine-tenths of a height waiting for votes. Blocks now come at the pace that `block_interval` allows. The way from `committed` to `final` was slower, of which 16 ms lay between the anchor's log and the median node, and 10 before the log. The cause was not traced. A validator's process took 0.33 core.

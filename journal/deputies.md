@@ -48,3 +48,9 @@ The 237 measured blocks were sorted by whether their proposer would have ceded. 
 |---|---|---|---|---|
 | Drawn turns | 175, 187 | 314, 354 | 300, 310 | 530, 520 |
 | Deputies | 168, 168 | 228, 245 | 290, 290 | 480, 460 |
+
+## Among 150
+
+One run on the reference cluster at 3,000 a second had deputies alone, in `64d14045`. The worst final wait at its four clients was 0.54 to 0.59 s, where earlier runs had 0.9 to 1.6, and the typical one 0.36. No block needed a second round. **These machines were robbed less than the earlier ones:** the worst tenth lost 0.2 core and not 0.7, and no build without deputies ran on them. So that run does not show how much of the gain is theirs. The sorted blocks above do.
+
+With [batches that are cut ahead](cutting-ahead.md), the slowest payments were those whose proof was late. In a tenth of the blocks it reached the anchor over 43 ms after the median commit, about when a quorum's word does, and at worst after 96. All three provers cede in about as many blocks, so one that does not now joins them then. Drawing provers only from the quicker half would have doubled the liars' share of them, and a withheld proof takes no word back. That step has not been measured.

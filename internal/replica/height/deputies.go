@@ -20,6 +20,9 @@ func (c *Current) firstTurn(number chain.Height, drawn chain.Key, deputies func(
 	return drawn
 }
 
+// Cedes reports that a validator would cede its first turn at this height.
+func (c *Current) Cedes(key chain.Key) bool { return c.wordOf(key).Cedes.Has(c.Number) }
+
 func (c *Current) wordOf(key chain.Key) wire.Turns {
 	if key == c.Self {
 		return c.Ceding.Word(c.Fork())

@@ -47,6 +47,8 @@ type View struct {
 	Rota func(turn uint64) chain.Rota
 	// Present reports that a validator could take its turn.
 	Present func(chain.Key) bool
+	// Cedes reports that a validator says that it is among the slower half.
+	Cedes func(chain.Key) bool
 }
 
 // A Range is a run of at most Limit blocks. The zero Range asks for nothing.
@@ -155,14 +157,17 @@ func (p *Prover) skips(v *View) bool {
 }
 
 // isMine reports whether this node proves in a turn. A follower does when the validators are gone.
+// If all the provers are slow, the first that is not joins them, since their proofs would come after the quorum's word.
 func isMine(v *View, t turn) bool {
 	var before []chain.Key
+	mayJoin := !v.Cedes(v.Self)
 	for _, key := range v.Rota(uint64(t.head) + t.repeats<<40) {
 		if key == v.Self {
 			break
 		}
 		if v.Present(key) && !slices.Contains(before, key) {
-			if before = append(before, key); len(before) == provers {
+			before, mayJoin = append(before, key), mayJoin && v.Cedes(key)
+			if len(before) >= provers && !mayJoin {
 				return false
 			}
 		}

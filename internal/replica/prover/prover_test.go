@@ -14,6 +14,7 @@ func viewOf(self byte) *View {
 	return &View{
 		Now: 100_000, Self: chain.Key{self}, Head: 500, Checkpoint: 10,
 		Rota: func(uint64) chain.Rota { return rota }, Present: func(chain.Key) bool { return true },
+		Cedes: func(chain.Key) bool { return false },
 	}
 }
 
@@ -29,10 +30,13 @@ func TestWhoProves(t *testing.T) {
 		change  func(*Prover, *View)
 		provers string
 	}{
-		"the first three drawn":        {func(*Prover, *View) {}, "123"},
-		"the next, if one is gone":     {func(_ *Prover, v *View) { v.Present = func(k chain.Key) bool { return k[0] != 1 } }, "1234"},
-		"a follower when all are gone": {func(_ *Prover, v *View) { v.Present = func(chain.Key) bool { return false } }, "12345"},
-		"nobody when all is anchored":  {func(_ *Prover, v *View) { v.Checkpoint = v.Head }, ""},
+		"the first three drawn":            {func(*Prover, *View) {}, "123"},
+		"the next, if one is gone":         {func(_ *Prover, v *View) { v.Present = func(k chain.Key) bool { return k[0] != 1 } }, "1234"},
+		"a follower when all are gone":     {func(_ *Prover, v *View) { v.Present = func(chain.Key) bool { return false } }, "12345"},
+		"a quick one too, if all are slow": {func(_ *Prover, v *View) { v.Cedes = func(k chain.Key) bool { return k[0] <= 3 } }, "1234"},
+		"no more if one is quick":          {func(_ *Prover, v *View) { v.Cedes = func(k chain.Key) bool { return k[0] <= 2 } }, "123"},
+		"no fourth that is slow":           {func(_ *Prover, v *View) { v.Cedes = func(chain.Key) bool { return true } }, "123"},
+		"nobody when all is anchored":      {func(_ *Prover, v *View) { v.Checkpoint = v.Head }, ""},
 	} {
 		provers := ""
 		for self := byte(1); self <= 5; self++ {

@@ -30,7 +30,7 @@ func TestAProofIsSentUnlessItsBlocksOrItsForkAreGone(t *testing.T) {
 	turn := func() {
 		t.Helper()
 		clock.Set(clock.Now().Add(repeatAfter))
-		s.Step(&View{Now: clock.Now(), Head: 9, Rota: func(uint64) chain.Rota { return nil }})
+		s.Step(&View{Now: clock.Now(), Head: 9, Rota: func(uint64) chain.Rota { return nil }, Cedes: func(chain.Key) bool { return false }})
 		if queue.Len() != 1 {
 			t.Fatal("its turn began no proof")
 		}

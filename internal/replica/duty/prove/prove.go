@@ -82,7 +82,7 @@ func (p *Prover) Step() {
 		Rota: func(turn uint64) chain.Rota {
 			return p.Anchor.Rota(p.Fork(), p.Chain.Head().SetCursor, chain.Height(turn)|1<<63)
 		},
-		Present: func(key chain.Key) bool { return p.couldProve(key, checkpoint.Tip, last.Tip) },
+		Present: func(key chain.Key) bool { return p.couldProve(key, checkpoint.Tip, last.Tip) }, Cedes: p.Height.Cedes,
 	})
 }
 
