@@ -25,7 +25,7 @@ import (
 
 const asKestrel = "KESTREL_TEST_AS_COMMAND"
 
-// Limit is the longest that a test should wait for anything.
+// Limit is the longest that a test should wait for any one thing.
 const Limit = 90 * time.Second
 
 // Main is the TestMain of a package that calls Start. It lets the test binary act as the command.
@@ -68,7 +68,7 @@ type Net struct {
 	*devnet.Cluster
 	Genesis *chain.Genesis
 	URLs    []string
-	// Context ends after Limit.
+	// Context ends a test that hangs. It covers all of the test's steps, builds of old releases too.
 	Context context.Context
 
 	t      *testing.T
@@ -116,7 +116,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 		setup.Configure(&config)
 	}
 	must.Pass(t, plan.WriteAll(dir, config))
-	ctx, cancel := context.WithTimeout(t.Context(), Limit)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*Limit)
 	n := &Net{
 		Cluster: &devnet.Cluster{Manifest: plan.Manifest(dir), Dir: dir, Binary: Command(t).Path},
 		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, links: links, anchor: remote.NewClient(plan.AnchorURL(), chain.Key{}),
