@@ -13,10 +13,11 @@ A plain restore shows nothing, since nodes hand the entries back, and provers pr
 | Anchor | Restores; plain restarts | Validators killed; wiped | Resets just after | Final blocks; receipts | Lost |
 |---|---|---|---|---|---|
 | Single | 6; 2 | 18; 3 | 2 | 135; 6,336 | None |
+| Single | 29; 4 | 69; 13 | 13 | 574; 36,136 | None |
 | Three members | 28; 4 | 76; 12 | 9 | 560; 35,464 | None by the terms. The last sweep failed for the rig's reason below. |
 | Three members, signers and a standby | 16; 6 | 62; 7 | 9 | 323; 20,032 | None |
 
-In the second run every validator had been wiped at some time, and had skipped to a snapshot, so nobody could serve the early blocks. One node now keeps its disk.
+In the third run every validator had been wiped at some time, and had skipped to a snapshot, so nobody could serve the early blocks. One node now keeps its disk.
 
 ## Half-failures
 
@@ -38,6 +39,9 @@ It does not check the 1.5 s, which needs a quiet machine. All these runs had col
 | 11 | Three resets that revoked 315 payments, a wipe, and flapping | 446,101 | Passed. Finality paused for 1.6 s in the flapping. |
 | 12 | Three half-failures, one through a reset, and two takeovers | 628,376 | A build shared the cores, and the clients themselves stalled for 7 s, which broke two rules about waits. One rule was wrong about a claim that comes before the escrow opens. Nothing else broke. |
 | 13 | Five half-failures, two rescues, and three takeovers, two of them across a restore | 1,132,056 | **Failed:** [half of a split chain answered as if it were current](bugs/half-of-a-split-serves-a-rescued-chain.md). Six calls took over 5 s while four frozen nodes woke, which was not traced. Finality paused for 1.1 to 1.8 s in the half-failures. |
+| 13, after that fix | Four half-failures, the same rescue, and a takeover | 840,892 | Passed. Finality paused for 0.8 to 1.5 s, and for 3.7 s in the flapping, while the machine's load was over 300. That was not traced. |
+
+The checker caught a second transfer for one debt, and a validator that was left suspended, when they were planted in the last record. Its other planted errors were not tried again. Nor was the roll from the last release, which now switches protocol 8 on.
 
 ## The audit
 
@@ -46,7 +50,7 @@ It does not check the 1.5 s, which needs a quiet machine. All these runs had col
 | 164385066 | 1 s | **Failed** for coverage alone. It looked for a recovering node only in the 2 s after a reboot, and the nodes took 5 to 8 s to load. Their logs show that they were recovering, so the audit now looks until their next fault. |
 | 830007 | 100 ms, at 100 payments a second | Passed: 17 resets, a rescue, 16,854 payments rolled back, and 20 receipts revoked as the documents allow. |
 
-The audit had never drawn the default pace. It now does in a third of its seeds.
+The audit had never drawn the default pace. It now does in a third of its seeds. The run that passed was of `a51c0c27`, and so from before the closing, the forced withdrawal, and the audit's own races of grants.
 
 ## A calm hour
 
@@ -57,6 +61,20 @@ Four validators and three members took 20 payments a second for an hour, on the 
 | 28,490 | 47, of which a node logged 4 as failed, one of them at the start | 7: in five a leader that had stalled for 0.4 s stepped aside, and two were called by others | 0; 0 of 73,470 |
 
 So this misses "no failed round and no election", and says little about a quiet machine. No alarm fed another: the elections were over two minutes apart.
+
+## The ways out
+
+[`wayout.mjs`](../internal/lab/openbug/testdata/tallies/soak/wayout.mjs) uses the commands, with `close_after` at 10 s. A thief overhears every forced withdrawal and claim, and a payer of real money follows the manual's two rules. It has run once, and all held:
+
+| Attempt | Result |
+|---|---|
+| Forcing with a replaced key, a hot key, reserved money, an amount that wraps, or a doctored copy | Refused |
+| Forced and ordinary withdrawals race under one ID, through two resets, a restore, and restarts, and the thief posts each again | Each of 18 orders paid once. |
+| An idle chain with a validator down, and the anchor down for 45 s | It stayed open. |
+| Claims by a replaced key, a hot key, a hold's merchant and a stranger, and proofs from an old disk | Refused |
+| All validators die with a payment, a claim, two deposits and a forced withdrawal on their way. After the closing the anchor is twice restored from before it, the validators return with later blocks, and all claim again, for two addresses. | The closing kept its ID. The payouts and the fee account came to the opening and the deposits, to the unit. |
+
+Its validators are honest, so it shows nothing about censors. Reading the design and the code found more than running them. An exit paid the account's own address by default, which after a handover is the replaced key. Censors could have failed every forced withdrawal by keeping arrears for ever. An account that had not migrated could have paid one ID by a plain order and by force. All three were closed before the code landed.
 
 ## Grants and the books
 
