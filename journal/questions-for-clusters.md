@@ -114,3 +114,5 @@ Among 12, offers and owners give the same wait at 25,000, and differ only in pac
 ## 12. What do deputies and batches that are cut ahead gain among 150, and what do a lost and a mute site now cost?
 
 Both designs answer machines that their hosts stall, and act only among over 32 validators with real distances, where one machine has too few cores. The lost site is repeated because the load's streams and a returning node's turns were mended. The runs use the reference cluster.
+
+**Answer.** A calm day's worst final wait was 0.57 s with deputies, and 0.50 s with both. The lost site cost 2.2 s. See [where the time goes](where-the-time-goes.md#with-deputies-and-batches-that-are-cut-ahead).

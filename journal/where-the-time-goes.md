@@ -187,3 +187,88 @@ Both are `814056ea` at 3,000 a second, and each client's check of the ledger pas
 | Site `a`, with the anchor's leader, is cut off for 25 s, at a moment that was not aimed at a turn. | **2.99 s** | The anchor had a new leader after 0.7 s, and logged nothing for 1.1 s. Three clients heard no `final` for at most 1.36 s. The fourth had most of its nodes in the lost site, and heard none for 3.0 s, probably because the load leaves a silent stream no sooner. The three others waited longest when the site returned: 2.0 to 2.4 s. |
 
 An earlier try at the lost site was void, since the cut came before the load.
+
+## With deputies, and batches that are cut ahead
+
+These machines were robbed less than the earlier ones: the host took 0.04 of a core from the median machine and 0.28 from the worst tenth, against 0.10 and 0.67. No build without deputies ran on them, so the gain over the last section is not all the code's. Each run began with a warm-up, of 5 s at 3,000 and 10 s at 25,000. The first two columns leave it out, and the worst final wait does not.
+
+| Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Worst final wait, in s | Times the limit |
+|---|---|---|---|---|
+| `64d14045`, with [deputies](deputies.md), 3,000 a second for 30 s | 269 / 415 | 363 / 504 | 0.57 | 1.3 |
+| `78f9338e`, which also [cuts ahead](cutting-ahead.md), 3,000 a second for 40 s | 249 / 354 | 365 / 496 | **0.50** | 1.3 |
+| The same at 25,000 a second for 25 s | 560 / 900 | 680 / 1,020 | 3.76 | 2.7 |
+
+The four clients' own worst waits in the second row were 0.44, 0.46, 0.50 and, in the far site, 0.53 s. The clients found no promise broken, but the ledger was not checked in these three runs. These are the second row's tables.
+
+| A payment | Milliseconds: typical / slowest 1% |
+|---|---|
+| From when it was due until its batch was cut | 89 / 184 |
+| From then until its client heard `committed` | 160 / 190 |
+| From then until it heard `final` | 121 / 175 |
+| In all, to `committed` | 249 / 354 |
+| In all, to `final` | 365 / 496 |
+
+| Milliseconds from a batch's cut: typical block / slowest 1% | The first | Half | A quorum | 90% | The last |
+|---|---|---|---|---|---|
+| Has the proposal | 13 / 34 | 45 / 63 | 51 / 69 | 66 / 97 | 93 / 173 |
+| Has the batch | 13 / 34 | 45 / 63 | 51 / 69 | 66 / 97 | 94 / 213 |
+| Has checked it | 38 / 53 | 52 / 73 | 57 / 78 | 71 / 99 | 103 / 269 |
+| Has executed and stored it | 44 / 58 | 58 / 77 | 67 / 89 | 78 / 106 | 134 / 310 |
+| Has signed a prevote | 45 / 59 | 59 / 78 | 68 / 90 | 80 / 108 | 137 / 310 |
+| Has a quorum's prevotes | 94 / 113 | 105 / 127 | 109 / 130 | 117 / 136 | 143 / 310 |
+| Has signed a precommit | 96 / 116 | 107 / 129 | 113 / 133 | 120 / 138 | 159 / 319 |
+| Has committed | 140 / 161 | 154 / 179 | 158 / 183 | 168 / 195 | 193 / 411 |
+| A member has the proof | 167 / 235 | | | | 167 / 235 |
+| A member has logged it | 234 / 283 | | | | 269 / 319 |
+| Has the anchor's entry | 237 / 286 | 271 / 320 | 277 / 325 | 311 / 360 | 323 / 407 |
+
+| From one commit to the next, at the first 90% of the validators | Mean milliseconds | Share |
+|---|---|---|
+| Waiting for the proposal | 3.7 | 4% |
+| Waiting for the batch | 0.0 | 0% |
+| Computing: signatures | 0.8 | 1% |
+| Computing and on disk: the batch | 5.7 | 6% |
+| On disk: the prevote | 1.1 | 1% |
+| Waiting for prevotes | 44.3 | 43% |
+| On disk: the lock and the precommit | 2.5 | 2% |
+| Waiting for precommits | 45.8 | 44% |
+
+| Most often in the last tenth to commit | Site | Share of blocks | Its machine's busy cores | Taken by the host |
+|---|---|---|---|---|
+| node90 | d | 93% | 0.79 | 0.11 |
+| node40 | d | 93% | 0.72 | 0.81 |
+| node124 | d | 86% | 0.59 | 0.13 |
+| node94 | d | 83% | 0.78 | 0.04 |
+| node97 | d | 75% | 0.54 | 0.43 |
+
+The last tenth were 3% in a, 2% in b, 6% in c, 88% in d.
+
+| A validator's machine, each second | Median | 90% | Most |
+|---|---|---|---|
+| The node's process, in cores | 0.33 | 0.43 | 0.56 |
+| Its loop, busy | 0.13 | 0.19 | 0.35 |
+| Its Ledger lane, busy | 0.05 | 0.07 | 0.20 |
+| Its Durable lane, busy | 0.05 | 0.09 | 0.34 |
+| Its Parallel lane, busy | 0.05 | 0.09 | 0.17 |
+| All programs, in cores | 0.26 | 0.34 | 0.45 |
+| The kernel, in cores | 0.28 | 0.40 | 0.49 |
+| Taken by the host, in cores | 0.04 | 0.28 | 0.81 |
+| Thousands of messages sent | 0.25 | 0.88 | 2.24 |
+| Thousands of TCP segments sent | 3.78 | 11.06 | 19.21 |
+| MB sent to peers | 0.18 | 5.95 | 11.85 |
+
+### What stands in the way
+
+- **A block takes 104 ms, and 87% of that is waiting for votes.** That is near the 90 ms of the distances. Computing and disks are a tenth.
+- **The last are last by distance.** Almost nine in ten of them are in the far site, and most were hardly robbed.
+- **From `committed` to `final` takes 121 ms,** and took 87 without cutting ahead. That ate the typical payment's gain, and was not traced.
+- **A jump from idle to 25,000 a second costs 3.8 s.** Only three blocks came in the first 4 s, while the chain still sent payments as a quiet one does. See [busy quick blocks](busy-quick-blocks.md). Once busy, a block takes 245 ms.
+
+### Through a fault
+
+One run of `78f9338e` at 3,000 a second had both faults, at moments that were not aimed at a turn. Two clients' checks of the ledger passed, and the other two were stopped unfinished after 40 s.
+
+| Fault | Wait for `final` | What happened |
+|---|---|---|
+| Site `a`, with the anchor's leader, is cut off for about 22 s. | **2.19 s** in the worst 10 s | The anchor logged again after 1.1 s. One height took 1.7 s: two sites found its proposer silent only after 0.9 s, and the next proposer had 3,300 payments to check and send. While the site was gone, a payment took up to 1.3 s. Its return cost nothing that shows. |
+| Site `c` hears and is not heard for about 14 s. | 1.6 s at most, at the far site's client | It was not traced. |
