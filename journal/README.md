@@ -38,6 +38,7 @@ These twelve decisions shaped Kestrel most.
 - [elections-that-feed-themselves](elections-that-feed-themselves.md): why short timers collapsed the anchor among 150.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
 - [fast-blocks](fast-blocks.md): a block as soon as payments wait, what was counted in blocks, and the beats of a busy chain.
+- [failovers-and-returns](failovers-and-returns.md): a load that fed its own overload, why a site's return cost 2 s, and what a lost site still costs.
 - [silence](silence.md): short waits for a validator that says nothing, in place of short rounds, and probation for one that was away.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.
