@@ -60,6 +60,17 @@ This is the run among 150, in seconds from the cut.
 
 The two members that are left are 140 ms apart, and four of their round trips follow the silence. A new leader could sign before its first entry commits, if it has applied all others. That would gain nothing here, since the far site's acknowledgements take the same 140 ms. So a payment that was sent just before the cut waits about 1.45 s either way, and any stall of a survivor comes on top, because the quorum then needs nearly all of them.
 
+With these changes, and with blocks of 100 ms, a second run among 150 had no wait over 1.4 s at the site's return at the two clients whose records we read. A mute site cost them at most 1.6 s. But the loss cost 2.1 to 2.3 s, all in one height:
+
+| Seconds from the cut | What happened | What might mend it |
+|---|---|---|
+| 0.63 and 0.88 | The small site, and then the two large ones, found the proposer silent. | Its last words may have reached the large sites late, by the collectors' detour. They count from their arrival, and could count from their stamps. This cause is a guess. |
+| 1.0 to 1.28 | The next proposer checked, executed and stored 3,300 payments, which it had only just been offered. | Offer them to it as soon as a height is late. |
+| 1.61 | The last prevotes were cast on that batch of 670 KB. | |
+| 1.73 and 2.04 | It committed, and was final. | |
+
+Neither mend was tried.
+
 ## Two sites apart
 
 Offers go straight, so those from one of the two sites to a proposer in the other are lost until the link times out, after 5 s. They wait for a proposer elsewhere, or for their client to ask another node. In the simulator that made 1.2 to 1.5 s to a commit among 40 with stalls, where no height was slow, and 0.95 and 1.55 s among 10. A set with no collectors also learns of the other site's blocks only once they have committed, so its turns begin 0.2 to 0.4 s late.
@@ -69,3 +80,36 @@ Offers go straight, so those from one of the two sites to a proposer in the othe
 | End a link sooner, when a probe gets no answer from a validator that collectors still bring | To suspect, probe and find another way takes about as long as the wait. |
 | Collectors in small sets too | Among 12, with a third of the stake in each of the two sites, 1.3 to 2.2 s in place of 2.4 to 4.0. But every small chain would pay a hop on calm days. |
 | Send offers in an envelope as well, once a batch with room has left them out | It is the next thing to try. The overlay must first learn to open an envelope from a peer that it thinks linked. |
+
+## The bad days
+
+Five days ran once on each build, with six cores each. The host took three times as much from the earlier build's run, so not all of the gain is the code's.
+
+| Scenario | Worst final wait, before | After |
+|---|---|---|
+| `site-lost` | 2.19 | 1.37 |
+| `mute-site` | 2.30 | 1.67 |
+| `flapping` | 2.00 | 1.52 |
+| `lossy` | 2.06 | 2.06 |
+| `sites-apart` | 1.90 | 1.73 |
+
+[The manual](../docs/performance.md#on-one-machine) has three later runs of each, on a machine that was robbed more. No promise broke in them, and none had a reset that it did not force.
+
+| Scenario | Failed rounds, with the turns passed over | Elections |
+|---|---|---|
+| `reset-short` | 1 | 0 |
+| `anchor-leader` | 1 | 4 |
+| `freezes` | 16 to 23 | 2 |
+| `site-lost` | 36 to 59 | 1 |
+| `site-returns` | 48 to 78 | 0 |
+| `mute-site` | 19 to 31 | 1 |
+| `flapping` | 22 to 41 | 1 |
+| `lossy` | 1 | 0 |
+| `sites-apart` | 1 or 2 | 0 |
+| `sites-apart-reset` | 1 | 0 |
+| `site-lost-reset` | 22 to 27 | 1 |
+| `slow-disks` | 26 to 37 | 0 |
+
+Most still miss 1.5 s. In runs with logs, the days that lose the anchor's leader had 1.1 to 1.4 s with no final block, as above, and a payment has spent about 0.4 s before that begins. `lossy` failed no round, but had many blocks of 0.7 to 0.9 s. We take those for TCP's retransmissions, and did not trace them or the slow disks. Only the limit of `site-lost-reset` could be lowered, to its target of 2 s.
+
+`card-day` was played only to check its timeline, at under a hundredth of its rates and on four starved cores. The promises held, and the worst final wait was 7.5 s, which was not traced.

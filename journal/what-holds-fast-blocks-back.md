@@ -54,8 +54,8 @@ The host took 28 to 51% of the machine's time during these runs, so they may say
 
 | Test | Runs |
 |---|---|
-| The scenario `burst` | It failed twice, and passed once with cores to spare. The load's new failover resends much more, which may be why. |
-| The scenario `crash-mid-rollback` | The same. The fork block came after 17 s in the failures, and after 0.3 s in the pass. |
+| The scenario `burst` | It failed twice, and passed once with cores to spare. [The load fed the overload, and cores were short](failovers-and-returns.md#the-burst). |
+| The scenario `crash-mid-rollback` | The same. The fork block came after 17 s in the failures, and after 0.3 s in the pass. [The judge was wrong](failovers-and-returns.md#the-crash-loop). |
 | The scenario `registration-flood` | It failed once and passed twice. |
 | `TestNoDebtOfTheLastReleasePaysAgain` | It ran out of its 90 s once. Alone it takes 28 s. |
 
