@@ -182,6 +182,27 @@ func TestALiarThatTellsTwoStoriesSpoilsOnlyTurnsThatItCouldClaim(t *testing.T) {
 	})
 }
 
+func TestALiarsTwoStoriesSpoilNoTurnOnceItIsGone(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	t.Parallel()
+	play(t, 1, withDeputies, func(w *world) {
+		liar := w.nodes[0]
+		w.misstate([]*node{liar}, func(to *node) wire.Turns {
+			return [...]wire.Turns{{}, {Cedes: always}, {Cedes: always}}[to.index%3] // too few pass it over to end the round
+		})
+		d := w.beginDay(w.nodes[:3])
+		w.runFor(2 * time.Second)
+		each(w.nodes[:3], (*node).kill) // the quorum then needs all the rest
+		w.runFor(5 * time.Second)
+		for range 60 {
+			began := w.now
+			w.commitBlocks(1)
+			w.expect(w.now.Sub(began) <= 900*time.Millisecond, "height %d took %s", w.model.head().Height, w.now.Sub(began))
+		}
+		d.crowd.stopped = true
+	})
+}
+
 func TestDeputiesMakeNoFailureCostMore(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	t.Parallel()
