@@ -8,6 +8,8 @@ export interface Entry {
   to: string;
   amount: bigint;
   reference: bigint;
+  /** A payment request's, which has its terms. The fields above then only sum them up. */
+  link?: string;
   /** A refused order's name was used before, as its remark says. */
   state: "unsent" | "sent" | "committed" | "paid" | "cancelled" | "refused";
   /** When its user last asked for it to be paid. */
@@ -50,8 +52,9 @@ export class List {
 
   async add(entry: Entry): Promise<void> {
     await this.#update((entries) => {
-      if (entries.some((other) => !isClosed(other) && alike(other, entry))) throw new Error(equalIsOpen);
       const known = entries.find(({ key }) => key === entry.key);
+      if (known && entry.link) throw new Error("This request is already listed below, and it pays only once.");
+      if (!entry.link && entries.some((other) => !isClosed(other) && alike(other, entry))) throw new Error(equalIsOpen);
       if (!known) return [...entries, entry];
       throw new Error(
         `There is already an order of this name, for ${amountText(known.amount)}, ${advice[known.state] ?? "and it is still open below."}`,

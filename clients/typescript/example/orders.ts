@@ -5,9 +5,13 @@ import {
   Cancelled,
   type Client,
   Ended,
+  type Firmness,
   GaveUp,
   MustMigrate,
   type OrderOutcome,
+  orderOfRequest,
+  type PayOptions,
+  parseRequest,
   type Wallet,
 } from "../src/index.js";
 import { amountText, element, messageOf, part } from "./forms.js";
@@ -41,7 +45,7 @@ export class Orders {
   }
 
   /** Returns once the list has the order. From then on the list answers for it. */
-  async enter(order: Pick<Entry, "key" | "to" | "amount" | "reference">): Promise<void> {
+  async enter(order: Pick<Entry, "key" | "to" | "amount" | "reference" | "link">): Promise<void> {
     const entry: Entry = { ...order, state: "unsent", askedAt: Date.now() };
     // With the lock, no tab shows it as one that nobody is sending.
     await navigator.locks.request(this.#lockOf(entry), { mode: "shared" }, async () => {
@@ -117,7 +121,10 @@ export class Orders {
 
   async #advance(entry: Entry, signal: AbortSignal): Promise<void> {
     const [{ wallet }, { key, to, amount, reference }] = [this, entry];
-    const order = { key, to, amount, reference };
+    const request = entry.link ? parseRequest(entry.link) : undefined;
+    const order = request ? orderOfRequest(request) : { key, to, amount, reference };
+    const pay = (want: Firmness, options: PayOptions) =>
+      request ? wallet.payRequest(request, want, options) : wallet.pay(order, want, options);
     const note = ({ state, id, block, place }: OrderOutcome) =>
       this.#list.change(key, () =>
         state === "paid" || state === "cancelled" || state === "committed"
@@ -135,9 +142,9 @@ export class Orders {
         if (now.cancelAsked) throw new Error("it is being cancelled");
         return now.state === "committed" ? {} : { state: "sent", id };
       });
-    const outcome = entry.state === "committed" ? undefined : await wallet.pay(order, "committed", { signal, onSending });
+    const outcome = entry.state === "committed" ? undefined : await pay("committed", { signal, onSending });
     if (outcome) await note(outcome);
-    if (outcome?.state !== "paid") await note(await wallet.pay(order, "final", { signal, onSending }));
+    if (outcome?.state !== "paid") await note(await pay("final", { signal, onSending }));
   }
 
   async #act(entry: Entry, action: Action): Promise<void> {
@@ -182,7 +189,8 @@ export class Orders {
 
   #row(entry: Entry, [state, detail, ...actions]: View, remarks: Record<string, string>): HTMLElement {
     const row = element<HTMLTemplateElement>("row").content.firstElementChild?.cloneNode(true) as HTMLElement;
-    const named = /^auto-\d/.test(entry.key) ? "" : `named ${entry.key}`;
+    const name = entry.link ? `for the request ${parseRequest(entry.link).id}` : `named ${entry.key}`;
+    const named = /^auto-\d/.test(entry.key) ? "" : name;
     const reference = `${entry.reference ? `with reference ${entry.reference}` : ""} ${named}`;
     const texts = { amount: amountText(entry.amount), to: entry.to, reference, state, detail, ...remarks };
     row.dataset.state = entry.state;

@@ -1,6 +1,6 @@
 // What the list says of an order.
 
-import { GaveUp, NoFunds, Refusal, Unsettled } from "../src/index.js";
+import { Expired, GaveUp, NoFunds, Refusal, Unsettled } from "../src/index.js";
 import { messageOf } from "./forms.js";
 import { type Entry, isClosed } from "./list.js";
 
@@ -51,6 +51,8 @@ export function viewOf(entry: Entry, { working, fork, awaitsFunds, problem }: Fa
       "Unconfirmed",
       "A reset has undone its block, unless that was final by then. It has paid or may still pay, so don't enter it again.",
     ];
+  if ((problem instanceof Unsettled ? problem.cause : problem) instanceof Expired)
+    return ["Expired", "The request is past its time, and is not paid. Ask its payee for a new one."];
   if (state !== "unsent" && !isWanted(entry))
     return [
       "Open",

@@ -15,6 +15,7 @@ import { amountText, element, messageOf, onSubmit, parseWhole, part } from "./fo
 import { History } from "./history.js";
 import { equalIsOpen } from "./list.js";
 import { Orders } from "./orders.js";
+import { takeRequests } from "./requests.js";
 import { lock, setUp } from "./setup.js";
 
 const refreshMs = 500;
@@ -153,6 +154,7 @@ element("address").textContent = formatAddress(wallet.address);
 element("export").onclick = () => void watched("oldBook", "The old book can't be read", saveOldBook(client, wallet.address));
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
+takeRequests(client, orders);
 element("opened").hidden = false;
 void followFees(client);
 void followBalance(client, wallet.address, history, orders);

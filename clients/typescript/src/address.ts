@@ -30,6 +30,16 @@ export function parseAddress(text: string): Hex {
   return address;
 }
 
+/** Is parseAddress for an address that must have its checksum, since no node is asked whether it has an account. */
+export function parseCheckedAddress(text: string): Hex {
+  const address = parseAddress(text);
+  if (!hasChecksum(text))
+    throw new TypeError(
+      `${address} has no checksum in its capital letters; check every digit, and pass it through formatAddress`,
+    );
+  return address;
+}
+
 /** Is parseAddress without the slow check that some seed gives the address. */
 export function readAddress(text: string): Hex {
   const address = digitsOf(text);

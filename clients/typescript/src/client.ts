@@ -1,28 +1,38 @@
+import { grantKey, grantName } from "./access.js";
 import { type Account, provenBalance, sightAccount } from "./accounts.js";
 import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
 import { AnchorKeys } from "./anchorkeys.js";
-import { type Chain, Floor } from "./chain.js";
-import { messageOf, Unknown } from "./errors.js";
+import { type Chain, Floor, floorNow } from "./chain.js";
+import { awaitRequest, pays } from "./checkout.js";
+import { Errand } from "./errand.js";
+import { hasCode, messageOf, Unknown } from "./errors.js";
 import { type Claimed, claim, type Escrow, escrowOf } from "./escrow.js";
 import { type ChainEvent, events } from "./events.js";
-import { Nodes, retry } from "./failover.js";
+import { Nodes, retry, type Visit } from "./failover.js";
 import { type FeedPage, feed, type Watchlist } from "./feed.js";
 import type { Genesis } from "./genesis.js";
+import type { Granted } from "./grant.js";
 import { paymentID } from "./hashes.js";
 import { endOf, type HistoryPage, type HistoryQuery, placeOfCursor, userAt } from "./history.js";
 import { serverAt } from "./http.js";
+import { type Keyholders, oneKey } from "./keyholders.js";
 import { Listing } from "./listing.js";
+import { proveRecords, routeOfGrants } from "./look.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
+import { type OrderOutcome, outcomeOf, resultOf } from "./outcome.js";
 import { Patience } from "./patience.js";
 import { type PostingsPage, postingsAt } from "./postings.js";
 import type { Outcome, Proven } from "./proof.js";
+import { type Proposal, Unsigned } from "./proposal.js";
 import { checkFirmness, type Firmness, presentOutcome, Wait } from "./receipts.js";
+import type { PaymentRequest } from "./request.js";
 import { type Charged, feesOf, presentRules, type Rules } from "./rules.js";
 import { send } from "./sending.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 import type { Transaction } from "./transaction.js";
+import type { Records } from "./trie.js";
 
 export interface Config {
   genesis: Genesis;
@@ -49,6 +59,15 @@ export interface WaitOptions extends CallOptions {
 }
 
 export type Balance = Holding & { block: Header };
+
+/** Holdings are all that an account has and allows, as of one final block. */
+export interface Holdings extends Balance {
+  /** What its grants and its open payrolls hold, besides the balance. */
+  reserved: bigint;
+  controller: Keyholders;
+  /** The ledger keeps no names, so each has one that is made from its key. */
+  grants: (Granted & { name: string })[];
+}
 
 export const signalOf = (options: CallOptions): AbortSignal => options.signal ?? AbortSignal.timeout(60_000);
 
@@ -128,6 +147,45 @@ export class Client {
   /** Returns the final balance with a proof. It needs the anchor, which says how recent the proof must be. */
   async balance(address: Hex, options: CallOptions = {}): Promise<Balance> {
     return provenBalance(this.chain, shaped(Hash, address, "the address"), signalOf(options));
+  }
+
+  /** Is balance, and also proves what is reserved, who controls the account, and all its grants. */
+  async holdings(address: Hex, options: CallOptions = {}): Promise<Holdings> {
+    return this.#records(address, "grants", signalOf(options), (records, block) => ({
+      ...records.account,
+      block,
+      reserved: records.reserved,
+      controller: records.controller ?? oneKey(records.address),
+      grants: records.grants.map(([key, granted]) => ({ ...granted, name: grantName(key) })),
+    }));
+  }
+
+  /** Proves one of an account's grants, or that it has none of that name. Check its terms before you count on it. */
+  async grant(address: Hex, name: string, options: CallOptions = {}): Promise<Granted | undefined> {
+    const key = grantKey(shaped(Hash, address, "the address"), name);
+    return this.#records(address, routeOfGrants(key), signalOf(options), (records) => records.grant(key));
+  }
+
+  /** The proof is no older than the call. A node whose proof does not cover what is read is passed over. */
+  async #records<T>(address: Hex, route: string, signal: AbortSignal, read: (records: Records, block: Header) => T): Promise<T> {
+    const [{ chain }, account] = [this, shaped(Hash, address, "the address")];
+    chain.floor.raise((await retry(signal, () => chain.anchor.terms(signal))).checkpoint, true);
+    const floor = floorNow(chain);
+    let lacksAccount = false;
+    const prove = async (visit: Visit) => {
+      const { records, block } = await proveRecords(chain, visit, account, route).catch((error: unknown) => {
+        lacksAccount ||= hasCode(error, "no_proof");
+        throw error;
+      });
+      floor.checkFinal(block.height);
+      return read(records, block);
+    };
+    return retry(signal, () =>
+      chain.nodes.race(signal, prove).catch(async (error: unknown) => {
+        if (lacksAccount) await provenBalance(chain, account, signal); // which throws Unknown if the nodes agree on that
+        throw error;
+      }),
+    );
   }
 
   /** Returns the committed and final figures on which enough nodes that are up to date agree. */
@@ -218,6 +276,30 @@ export class Client {
     checkFirmness(want);
     const [{ chain }, signal] = [this, signalOf(options)];
     return retry(signal, () => chain.nodes.race(signal, (visit) => send(chain, visit, transaction, want)));
+  }
+
+  /** Sends a proposal that has all its signatures. Anyone may, any number of times. It ends as pay does, or as cancel if it cancels. */
+  async sendProposal(proposal: Proposal, want: Firmness = "final", options: CallOptions = {}): Promise<OrderOutcome> {
+    checkFirmness(want);
+    const [{ envelope, hints }, { steps }] = [proposal, proposal.draft];
+    if (proposal.lacks().length) throw new Unsigned(proposal);
+    if (envelope.chain !== this.genesis.chainID)
+      throw new RangeError(`the proposal is for the chain ${envelope.chain.slice(0, 12)}`);
+    const [name, cancels] = [{ ...envelope, key: proposal.id }, proposal.steps[0]?.cancels];
+    const question = { name, hints, opens: envelope.since, closes: envelope.expiry };
+    const errand = new Errand(this.chain, { ...question, ...(cancels ? { want: "final" } : { want, steps }) }, signalOf(options));
+    return (cancels ? outcomeOf : resultOf)(name, await errand.run({ keys: [], approved: proposal, steps }));
+  }
+
+  /** Waits until somebody has paid a request with all its shares, and returns the first final transaction that did. */
+  async awaitRequest(request: PaymentRequest, options: CallOptions = {}): Promise<Proven> {
+    const signal = signalOf(options);
+    return awaitRequest(this.chain, (query) => this.history(request.to, query, { signal }), request, signal);
+  }
+
+  /** Returns the transaction of a row of the payee's history if that pays a request in full. A busy shop reads each row once with it. */
+  async pays(row: Proven, request: PaymentRequest, options: CallOptions = {}): Promise<Proven | undefined> {
+    return pays(this.chain, row, request, signalOf(options));
   }
 
   /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */

@@ -1,28 +1,33 @@
 // The wallet's one loop: look, judge, sign and send, at one node after another. Nothing that it holds must outlive the call.
 
-import { hexToBytes } from "@noble/hashes/utils.js";
 import { glance } from "./accounts.js";
 import { type Chain, type Floor, floorNow } from "./chain.js";
 import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, Refusal, Unknown, Unsettled } from "./errors.js";
 import { retry, type Visit } from "./failover.js";
 import { orGiveUp } from "./http.js";
-import type { Signer } from "./key.js";
-import { orderLifeSeconds } from "./kinds.js";
-import { type Look, look, type Question } from "./look.js";
+import { type Look, look, proveRecords, type Question, routeOfGrants } from "./look.js";
 import type { Node } from "./node.js";
+import { type Key, Proposal } from "./proposal.js";
+import { haveEnded, lackOfRights, overLimit, rightsIn } from "./rights.js";
 import { send, Upload } from "./sending.js";
-import { type Hex, max, maxUint64 } from "./shapes.js";
+import { type Hex, max, maxUint64, min } from "./shapes.js";
 import { Draft, type Steps, type Transaction } from "./transaction.js";
 
 export interface SigningOptions {
   /** The most that each transaction may cost. By default that is whatever the rules say. */
   maxFee?: bigint;
+  /** When a lasting order's signing begins to count. That gives the approvers of a proposal until then, and 20 minutes more. */
+  at?: Date;
   /** Is told the order's key and its transactions' IDs before they leave. They wait for it, and stay if it throws. */
   onSending?: (key: string, ids: Hex[]) => unknown;
 }
 
 export interface Task extends SigningOptions {
-  signer: Signer;
+  keys: Key[];
+  /** The only signing that may be sent. */
+  approved?: Proposal;
+  /** Says that the order counts as paid if another has ended its grants. */
+  onlyEnds?: boolean;
   /** The order's own steps, or its cancel. */
   steps: Steps;
   /** Throws if the order is not to be signed. An order that has ended is reported without it. */
@@ -34,11 +39,13 @@ export type Ending = Pick<Look, "state" | "block" | "record" | "entry"> & { earl
 
 /** Nodes take an order that is dated so far ahead. */
 const aheadSeconds = 30n;
+/** After these the order is signed anew, on a proof that shows why. */
+const spending = ["cutover", "signers", "no_grant", "nothing_to_end"];
 /** After these a node's next proof tells more, or the same transaction enters. */
-const passing = ["id_taken", "cutover", "must_migrate", "unconverted", "time", "ration"];
+const passing = ["id_taken", "must_migrate", "unconverted", "time", "ration"];
 
 /** Carries an error that is no node's out of the loop. */
-class Unsigned extends Lasting {}
+class Halted extends Lasting {}
 
 const goesOn = ({ state }: Look) => state === "unpaid" || state === "open";
 
@@ -49,6 +56,7 @@ export class Errand {
   /** The latest signing, which all nodes get until one says that it can't enter. */
   #signing: { hash: Hex; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
   #sent = false;
+  #latest: Look | undefined;
   /** Some node has no final account of the payer, which may never have been paid. */
   #lacksAccount = false;
   readonly #uploads = new Map<Node, Upload>();
@@ -59,10 +67,10 @@ export class Errand {
     private readonly signal: AbortSignal,
   ) {}
 
-  /** Returns what is true of the order, as of the call or later. */
-  see(): Promise<Look> {
+  /** Returns what is true of the order, as of the call or later. With a task, it also proves who must sign that. */
+  see(task?: Pick<Task, "steps">): Promise<Look> {
     return this.#persist(async (visit) => {
-      const seen = await this.#look(visit);
+      const seen = await this.#look(visit, task);
       if (goesOn(seen)) await this.#checkRecent(seen, visit.signal);
       return seen;
     });
@@ -73,24 +81,33 @@ export class Errand {
     try {
       const ending = await this.#persist((visit) => this.#attempt(visit, task));
       return { ...ending, earlier: !this.#sent };
-    } catch (thrown) {
-      const [error, { key }] = [thrown instanceof Unsigned ? thrown.cause : thrown, this.question.name];
-      if (!this.#sent || error instanceof Ended) throw error;
+    } catch (error) {
+      const { key } = this.question.name;
+      if (!this.#sent || error instanceof Ended || error instanceof Unsettled) throw error;
+      if (error instanceof Refusal && error.refusal === "limit" && this.#latest) throw overLimit(this.question, this.#latest);
       // Even a node that refuses a transaction may keep it.
       throw error instanceof Refusal && error.refusal === "funds" ? new NoFunds(key, error) : new Unsettled(key, error);
     }
   }
 
   /** The since is the proof's second, so the ledger refuses the draft if anything has ended the order after that. */
-  async draft({ records }: Look, steps: Steps, maxFee = maxUint64): Promise<Draft> {
-    const [{ chain }, { name }] = [this, this.question];
-    const isAhead = () => name.date > chain.nodes.now() + aheadSeconds;
-    if (isAhead()) await glance(chain, name.payer, this.signal); // which sets the clock right
-    if (isAhead())
-      throw new RangeError(`the order is placed at ${new Date(1000 * Number(name.date)).toISOString()}, which is still to come`);
-    const since = name.made ? max(records.second, name.date) : records.second;
-    const window = { since, expiry: since + orderLifeSeconds, cutover: name.date ? 0n : records.cutover };
-    return new Draft({ ...name, ...window, chain: chain.genesis.chainID, maxFee }, steps);
+  async draft(seen: Look, steps: Steps, maxFee = maxUint64): Promise<Draft> {
+    const { name, opens = 0n } = this.question;
+    await this.#checkHasCome(name.date, "the order is placed at");
+    return this.#draftFrom(max(seen.records.second, name.made ? name.date : opens), seen, steps, maxFee);
+  }
+
+  async #checkHasCome(second: bigint, what: string): Promise<void> {
+    const { chain } = this;
+    const isAhead = () => second > chain.nodes.now() + aheadSeconds;
+    if (isAhead()) await glance(chain, this.question.name.payer, this.signal); // which sets the clock right
+    if (isAhead()) throw new RangeError(`${what} ${new Date(1000 * Number(second)).toISOString()}, which is still to come`);
+  }
+
+  #draftFrom(since: bigint, seen: Look, steps: Steps, maxFee: bigint): Draft {
+    const [{ name }, chain] = [this.question, this.chain.genesis.chainID];
+    const cutover = name.date ? 0n : seen.records.cutover;
+    return new Draft({ ...name, ...rightsIn(this.question, seen, since), since, cutover, chain, maxFee }, steps);
   }
 
   async #persist<T>(attempt: (visit: Visit) => Promise<T>): Promise<T> {
@@ -100,24 +117,39 @@ export class Errand {
       if (this.#lacksAccount && !this.#sent && !(error instanceof Lasting)) await glance(chain, this.question.name.payer, signal);
       throw error;
     };
-    return retry(signal, () => chain.nodes.race(signal, attempt).catch(explain));
+    return retry(signal, () => chain.nodes.race(signal, attempt).catch(explain)).catch((error: unknown) =>
+      Promise.reject(error instanceof Halted ? error.cause : error),
+    );
   }
 
-  async #look(visit: Visit): Promise<Look> {
+  async #look(visit: Visit, task?: Pick<Task, "steps" | "onlyEnds" | "approved">): Promise<Look> {
     const seen = await look(this.chain, visit, this.question).catch((error: unknown) => {
       this.#lacksAccount ||= hasCode(error, "no_proof");
       throw hasCode(error, "not_found") ? new Refusal("not_switched_on", "it knows no transactions; upgrade the chain") : error;
     });
-    if (seen.bar) await this.#checkRecent(seen, visit.signal);
-    if (seen.bar) throw seen.bar;
-    return seen;
+    // The record comes first, so that a repeat has its first outcome whatever has become of its grant.
+    if (task && !seen.bar && goesOn(seen)) {
+      if (task.onlyEnds && haveEnded(task.steps, seen.records)) return { ...seen, state: "paid" };
+      const { sponsor } = this.question.name;
+      if (sponsor) seen.sponsor = await proveRecords(this.chain, visit, sponsor.account, routeOfGrants(sponsor.grant));
+      seen.bar = lackOfRights(this.question, task.steps, seen) ?? (task.approved && this.#outdated(task.approved, seen));
+      this.#latest = seen;
+    }
+    if (!seen.bar) return seen;
+    await this.#checkRecent(seen, visit.signal);
+    throw new Halted("the order can't go on", { cause: seen.bar });
+  }
+
+  #outdated({ envelope, draft }: Proposal, seen: Look): Error | undefined {
+    if (this.#draftFrom(envelope.since, seen, draft.steps, envelope.maxFee).hash === draft.hash) return undefined;
+    return new Lasting("the account's keyholders or its cutover are not the proposal's; propose it again under the same ID");
   }
 
   /** Paying needs no recent proof. An answer that a later block could change does. */
-  async #checkRecent({ block }: Look, signal: AbortSignal): Promise<void> {
+  async #checkRecent({ block, sponsor }: Look, signal: AbortSignal): Promise<void> {
     if (!this.#floor) this.chain.floor.raise((await this.chain.anchor.terms(signal)).checkpoint, true);
     this.#floor ??= floorNow(this.chain);
-    this.#floor.checkFinal(block.height);
+    this.#floor.checkFinal(min(block.height, (sponsor?.block ?? block).height));
   }
 
   async #attempt(visit: Visit, task: Task): Promise<Omit<Ending, "earlier">> {
@@ -128,11 +160,11 @@ export class Errand {
     const orBlind = (error: unknown) =>
       hasCode(error, "gone") && this.#signing?.isSpent === false ? undefined : Promise.reject(error);
     for (let left = Number.POSITIVE_INFINITY, lastWord = ""; ; ) {
-      const seen = await this.#look(visit).catch(orBlind);
+      const seen = await this.#look(visit, task).catch(orBlind);
       if (seen && !goesOn(seen)) return seen;
       const isMissing = (_: unknown, step: number) => cancels || !seen?.record?.has(step);
       ensure(task.steps.encoded.filter(isMissing).length < left, lastWord);
-      const all = await orGiveUp(this.#sign(seen, task), visit.signal, "the signer");
+      const all = await orGiveUp(this.#sign(seen, task, visit), visit.signal, "the signer");
       const [missing, only] = [all.filter(isMissing), all.length === 1 && all[0]];
       [left, lastWord, this.#sent] = [missing.length, "it says final, and its proof does not show that", true];
       try {
@@ -142,7 +174,7 @@ export class Errand {
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;
-        const isSpent = ["order_closed", "expired"].includes(error.code) || error.refusal === "cutover";
+        const isSpent = ["order_closed", "expired"].includes(error.code) || spending.includes(error.refusal);
         if (isSpent && this.#signing && (await this.#signing.all) === all) this.#signing.isSpent = true;
         if (!isSpent && !passing.includes(error.refusal)) throw error;
         lastWord = error.message;
@@ -150,23 +182,28 @@ export class Errand {
     }
   }
 
-  async #sign(seen: Look | undefined, task: Task): Promise<Transaction[]> {
-    const signWith = async (draft: Draft) => {
-      const all = draft.signedWith(await task.signer.sign(hexToBytes(draft.hash)));
+  async #sign(seen: Look | undefined, task: Task, { signal }: Visit): Promise<Transaction[]> {
+    const { name, hints = {} } = this.question;
+    const halt = (cause: unknown) => Promise.reject(new Halted("the order is not signed", { cause }));
+    const signAll = async (proposal: Proposal) => {
+      const all = await proposal.gather(task.keys, this.signal);
+      await this.#checkHasCome(this.question.opens ?? 0n, "the order counts from");
       this.signal.throwIfAborted();
       const ids = all.map(({ id }) => id);
-      await task.onSending?.(this.question.name.key, ids);
+      await task.onSending?.(name.key, ids);
       return all;
     };
-    try {
-      this.#checking ??= seen && task.check?.(seen);
-      await this.#checking;
-      const draft = seen && (await this.draft(seen, task.steps, task.maxFee));
-      if (draft && (!this.#signing || (this.#signing.isSpent && this.#signing.hash !== draft.hash)))
-        this.#signing = { hash: draft.hash, all: signWith(draft), isSpent: false };
-      return (await this.#signing?.all) ?? [];
-    } catch (cause) {
-      throw new Unsigned("the order is not signed", { cause });
+    if (seen) {
+      this.#checking ??= task.check?.(seen);
+      await this.#checking?.catch(halt);
+      const proposal =
+        task.approved ?? new Proposal(name.key, await this.draft(seen, task.steps, task.maxFee).catch(halt), hints);
+      // The keyholders may have changed since an older proof.
+      if (!proposal.isWithin(task.keys)) await this.#checkRecent(seen, signal);
+      const { hash } = proposal.draft;
+      if (!this.#signing || (this.#signing.isSpent && this.#signing.hash !== hash))
+        this.#signing = { hash, all: signAll(proposal), isSpent: false };
     }
+    return (await this.#signing?.all.catch(halt)) ?? [];
   }
 }

@@ -54,6 +54,24 @@ export class NoFunds extends Unsettled {
   }
 }
 
+/** The order and its fee cost more than is left of a grant's limit or hold. Repeat it later or as the controller, or cancel it. */
+export class OverLimit extends Unsettled {
+  override name = "OverLimit";
+  constructor(key: string, cause: unknown) {
+    super(key, cause, "costs more than is left of its grant, and stays open until it is paid or cancelled");
+  }
+}
+
+/** The grant has been ended or is past its end, or its making is not final. */
+export class NoGrant extends Lasting {
+  override name = "NoGrant";
+}
+
+/** A proposal or a payment request is past its time, and its order is unpaid. */
+export class Expired extends Lasting {
+  override name = "Expired";
+}
+
 /** A proof shows that the order won't be paid under its key. */
 export class Ended extends Lasting {
   constructor(

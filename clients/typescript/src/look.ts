@@ -5,14 +5,15 @@ import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, KeyReused, MustMigrate, OldOrder, Refusal } from "./errors.js";
 import type { Visit } from "./failover.js";
-import { formatKey, keyOf, kindOf, needsConversion } from "./kinds.js";
+import { formatKey, keyOf, kindOf, needsConversion, type OrderKey } from "./kinds.js";
 import type { Name } from "./order.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { checkProof, type Firmness } from "./receipts.js";
-import { Batch, Bytes, Entry, type Header, OrderProof, Proof, Uint } from "./shapes.js";
+import { Batch, Bytes, Entry, type Header, type Hex, OrderProof, Proof, Uint } from "./shapes.js";
 import { View } from "./table.js";
 import { formerPayrollKeyOf, orderKeyOf, paying, readTransaction, type Steps, type Transfer, termsOf } from "./transaction.js";
 import { type LastingOrder, never, Records, RecordsProof } from "./trie.js";
+import type { Hints } from "./words.js";
 
 const Answer = v.object({
   proof: RecordsProof,
@@ -34,6 +35,10 @@ export interface Question {
   want: Firmness;
   /** Says that this very call has made the ID, so that no payment by nonce was for it. */
   isNew?: boolean | undefined;
+  hints?: Hints;
+  /** The first and the last second in which a signing may count. */
+  opens?: bigint | undefined;
+  closes?: bigint | undefined;
 }
 
 /** A Look is what is proven of an order at an anchored block. */
@@ -41,6 +46,8 @@ export interface Look {
   state: State;
   block: Header;
   records: Records;
+  /** The proof of the sponsor's account, if the order is to be signed. */
+  sponsor?: Pick<Look, "block" | "records">;
   /** A lasting order's. */
   record?: LastingOrder;
   /** The entry that ended a dated order, if the node still has it. */
@@ -53,18 +60,32 @@ const stampSeconds = 86_400n;
 /** A proof of an old date has a part for every span of the table since. */
 const oldSpans = { mostBytes: 65 << 20, heldMs: 10_000 };
 
+const listed = (field: string, keys: (OrderKey | undefined)[]) => {
+  const distinct = [...new Set(keys)].flatMap((key) => (key ? formatKey(key) : []));
+  return distinct.length ? `&${field}=${distinct.join()}` : "";
+};
+
+export const routeOfGrants = (...keys: (OrderKey | undefined)[]): string =>
+  `records?headers=${headersInProof}${listed("grants", keys)}`;
+
+/** Has one node prove some of an account's records. */
+export async function proveRecords(chain: Chain, visit: Visit, account: Hex, route: string, limits = {}) {
+  const { node, signal } = visit;
+  const { said, covers } = await visit.timed("look", node.ask(`/v1/accounts/${account}/${route}`, Answer, signal, limits));
+  const block = await chain.anchor.check(said, signal, verifyTip);
+  return { said, covers, block, records: new Records(said.proof, said.batch, account) };
+}
+
 export async function look(chain: Chain, visit: Visit, question: Question): Promise<Look> {
-  const [{ node, signal }, { name }] = [visit, question];
+  const [{ name }, ends] = [question, question.steps?.ends ?? []];
   const [key, undated] = [orderKeyOf(name), orderKeyOf({ ...name, date: 0n })];
   const seriesOf = (spelling: string) =>
     [name.placed || name.date, 0n].map((date) => formerPayrollKeyOf(name.payer, spelling, date));
   const former = [...new Set(name.spellings?.flatMap(seriesOf))];
-  const ofID = name.made ? "" : `&orders=${[undated, ...former].map(formatKey).join()}&stamp=${formatKey(undated)}`;
+  const ofID = name.made ? "" : `${listed("orders", [undated, ...former, ...ends])}&stamp=${formatKey(undated)}`;
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
-  const path = `/v1/accounts/${name.payer}/records?headers=${headersInProof}${ofID}${ofDate}`;
-  const { said, covers } = await visit.timed("look", node.ask(path, Answer, signal, name.date ? oldSpans : {}));
-  const block = await chain.anchor.check(said, signal, verifyTip);
-  const records = new Records(said.proof, said.batch, name.payer);
+  const route = routeOfGrants(name.grant, ...ends) + ofID + ofDate;
+  const { said, covers, block, records } = await proveRecords(chain, visit, name.payer, route, name.date ? oldSpans : {});
   const found: Pick<Look, "state" | "record" | "entry"> = name.date
     ? ((await byEntry(chain, visit, question, said)) ?? byTable(question, said, covers.first))
     : byRecord(question, records);

@@ -26,7 +26,7 @@ export interface OrderName {
 export type Order = Partial<OrderName> & (Row | { transfers: Row[] });
 
 /** A Name is an order's part of its envelope, with the key as it is hashed. */
-export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed"> & {
+export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed" | "space" | "grant" | "keyholders" | "sponsor"> & {
   key: string;
   /** Only what may be a payroll has any. An early release signed its name as it was given. */
   spellings?: string[];
@@ -54,10 +54,10 @@ export function checkKey(key: string, what = "an order's key"): string {
   return plain;
 }
 
-function secondOf(placed: Date | undefined): bigint {
+export function secondOf(placed: Date | undefined, what = "placed"): bigint {
   if (placed === undefined) return 0n;
-  if (!(placed instanceof Date && Number(placed) >= 1000 && Number(placed) < 1000 * 2 ** 32))
-    throw new RangeError(`placed is ${placed}; want a Date from 1970 to 2105`);
+  if (!(placed instanceof Date && Number(placed) >= 1000 && Number(placed) < 1000 * (2 ** 32 - 1)))
+    throw new RangeError(`${what} is ${placed}; want a Date from 1970 to 2105`);
   return BigInt(Math.floor(Number(placed) / 1000));
 }
 
@@ -98,7 +98,7 @@ export function nameOfPayroll(payer: Hex, { name, placed }: { name: string; plac
 
 export const spellingsOf = (name: string): string[] => [checkKey(name), name, checkKey(name).normalize("NFD")];
 
-function checkWhole(name: string, n: bigint, bits: number): bigint {
+export function checkWhole(name: string, n: bigint, bits: number): bigint {
   if (typeof n !== "bigint" || BigInt.asUintN(bits, n) !== n)
     throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2^${bits} − 1`);
   return n;

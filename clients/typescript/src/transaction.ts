@@ -1,10 +1,13 @@
 // The bytes of a transaction: see docs/transactions.md.
 
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { digest, digestBytes, hexOf, writeHex } from "./digest.js";
 import { ensure } from "./errors.js";
+import { type Grant, packGrant, readGrant } from "./grant.js";
 import { merklePaths, merkleRoot, paymentID } from "./hashes.js";
-import { leadOf, numbers, type OrderKey, seriesFlag } from "./kinds.js";
+import { isPasskey, type Keyholder, type Keyholders, oneKey, packKeyholders, readKeyholders } from "./keyholders.js";
+import { leadOf, numbers, type OrderKey, packKey, seriesFlag } from "./kinds.js";
+import { Reader } from "./reader.js";
 import { type Hex, max, maxUint64 } from "./shapes.js";
 
 /** The reference is a number of up to 256 bits. */
@@ -15,11 +18,40 @@ export interface Transfer {
 }
 
 export const [transfersInStep, mostSteps] = [1000, 256];
-const [opTransfer, opCancel, transferBytes] = [1, 2, 73];
-const [madeFlag, spaceFlag, sponsorFlag] = [1n, 2n, 4n];
+const [opTransfer, opCancel, opGrant, opEnd, opControl, transferBytes] = [1, 2, 3, 4, 5, 73];
+const [madeFlag, spaceFlag, sponsorFlag] = [1, 2, 4];
+const [keyholdersFlag, grantFlag] = [1, 2];
+
+/** A Step is operations that happen wholly or not at all. */
+export interface Step {
+  transfers?: Transfer[];
+  cancels?: boolean;
+  grant?: Grant | undefined;
+  /** The keys of the grants that it ends, in rising order. */
+  ends?: OrderKey[];
+  /** The account's new controller. */
+  control?: Keyholders | undefined;
+}
+
+/** An Authority says who signs for an account, and by what right. */
+export interface Authority {
+  account: Hex;
+  /** They may be left out for the account's own key. */
+  keyholders?: Keyholders | undefined;
+  /** The key of the grant that they sign under, unless they control the account. */
+  grant?: OrderKey | undefined;
+}
+
+/** A Signature is one keyholder's of an envelope's hash. The last two fields are a passkey's. */
+export interface Signature {
+  by: Keyholder;
+  signature: Hex;
+  authenticatorData?: Hex | undefined;
+  clientDataJSON?: Hex | undefined;
+}
 
 /** Steps are all that an order does, ready to be signed under any envelope. */
-export interface Steps {
+export interface Steps extends Pick<Step, "ends" | "control"> {
   encoded: Uint8Array[];
   paths: Hex[][];
   root: Hex;
@@ -27,9 +59,13 @@ export interface Steps {
 }
 
 /** An Envelope is what a key signs, with the root and the total of the steps. Its times are Unix seconds. */
-export interface Envelope {
+export interface Envelope extends Omit<Authority, "account"> {
   chain: Hex;
   payer: Hex;
+  /** It pays the fees. */
+  sponsor?: Authority | undefined;
+  /** It keeps a payee's IDs, or the controller's, apart from the payer's own. */
+  space?: Hex | undefined;
   /** The SHA-256 of the order's ID. */
   id: Hex;
   /** It is 0 for a lasting order. */
@@ -58,24 +94,33 @@ export const byTerms = (a: Transfer, b: Transfer): number =>
 
 /** Cuts transfers into steps, in the order given. */
 export function paying(transfers: Transfer[]): Steps {
-  const total = transfers.reduce((sum, { amount }) => sum + amount, 0n);
+  const cut = (_: unknown, number: number) => ({
+    transfers: transfers.slice(number * transfersInStep, (number + 1) * transfersInStep),
+  });
+  return doing(...Array.from({ length: Math.ceil(transfers.length / transfersInStep) }, cut));
+}
+
+export const cancelling = (): Steps => doing({ cancels: true });
+
+export function doing(...steps: Step[]): Steps {
+  const total = steps.reduce((sum, { transfers = [] }) => transfers.reduce((sum, { amount }) => sum + amount, sum), 0n);
   if (total > maxUint64) throw new RangeError("the amounts add up to more than 2⁶⁴ − 1");
-  const encoded = Array.from({ length: Math.ceil(transfers.length / transfersInStep) }, (_, number) =>
-    encodeStep(number, transfers.slice(number * transfersInStep, (number + 1) * transfersInStep)),
-  );
-  return stepsOf(encoded, total);
+  const [encoded, { ends = [], control }] = [steps.map(encodeStep), steps[0] ?? {}];
+  return { encoded, total, ends, control, ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))) };
 }
 
-export const cancelling = (): Steps => stepsOf([Uint8Array.of(0, 0, 0, 1, opCancel)], 0n);
-
-function stepsOf(encoded: Uint8Array[], total: bigint): Steps {
-  return { encoded, total, ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))) };
-}
-
-function encodeStep(number: number, transfers: Transfer[]): Uint8Array {
-  const bytes = new Uint8Array(4 + transferBytes * transfers.length);
+function encodeStep({ transfers = [], cancels, grant, ends = [], control }: Step, number: number): Uint8Array {
+  const others = [
+    cancels && hexOf(opCancel, 1),
+    grant && hexOf(opGrant, 1) + packGrant(grant),
+    ...ends.map((key) => hexOf(opEnd, 1) + packKey(key)),
+    control && hexOf(opControl, 1) + packKeyholders(control),
+  ].filter(Boolean);
+  const [othersAt, rest] = [4 + transferBytes * transfers.length, others.join("")];
+  const bytes = new Uint8Array(othersAt + rest.length / 2);
   const view = new DataView(bytes.buffer);
-  view.setUint32(0, (number << 16) | transfers.length);
+  view.setUint32(0, (number << 16) | (transfers.length + others.length));
+  writeHex(rest, bytes, othersAt);
   for (const [i, { to, amount, reference }] of transfers.entries()) {
     const at = 4 + transferBytes * i;
     bytes[at] = opTransfer;
@@ -95,8 +140,9 @@ const seriesHashOf = (payer: Hex, series: string, date: bigint) => digest("kestr
 const seriesIn = (hash: Hex) => BigInt(`0x${hash.slice(0, 8)}`) % seriesFlag;
 
 /** Returns the key by which the ledger knows an order. A plain order with the same payer, ID and date has the same. */
-export function orderKeyOf({ payer, id, date }: Pick<Envelope, "payer" | "id" | "date">): OrderKey {
-  const hash = digest("kestrel/order/v1", [seriesHashOf(payer, "", date), id]);
+export function orderKeyOf({ payer, space, id, date }: Pick<Envelope, "payer" | "space" | "id" | "date">): OrderKey {
+  const owner = space ? digest("kestrel/space/v1", [payer, space]) : payer;
+  const hash = digest("kestrel/order/v1", [seriesHashOf(owner, "", date), id]);
   return seriesIn(hash) * numbers + max(BigInt(`0x${hash.slice(16, 32)}`) % numbers, 1n);
 }
 
@@ -104,74 +150,137 @@ export function orderKeyOf({ payer, id, date }: Pick<Envelope, "payer" | "id" | 
 export const formerPayrollKeyOf = (payer: Hex, name: string, placed: bigint): OrderKey =>
   (seriesFlag + seriesIn(seriesHashOf(payer, name, placed))) * numbers;
 
-/** A Draft is an order that lacks only its signature. One serves all of its steps. */
+function packAuthority({ account, keyholders = oneKey(account), grant }: Authority): Hex {
+  const isOwnKey = keyholders.keys.join() === account;
+  const flags = (isOwnKey ? 0 : keyholdersFlag) | (grant ? grantFlag : 0);
+  return account + hexOf(flags, 1) + (isOwnKey ? "" : packKeyholders(keyholders)) + (grant ? packKey(grant) : "");
+}
+
+function packSignatures({ account, keyholders = oneKey(account) }: Authority, all: Map<Keyholder, Signature>): Hex {
+  const sized = (data: Hex = "") => hexOf(data.length / 2, 2) + data;
+  const packed = keyholders.keys.flatMap((key, place) => {
+    const s = all.get(key);
+    return s ? hexOf(place, 1) + s.signature + (isPasskey(key) ? sized(s.authenticatorData) + sized(s.clientDataJSON) : "") : [];
+  });
+  ensure(packed.length >= keyholders.need, `${keyholders.need} keyholders must sign for ${account}, and ${packed.length} have`);
+  return packed.slice(0, keyholders.need).join("");
+}
+
+/** A Draft is an order that lacks only its signatures. Each serves all of its steps. */
 export class Draft {
-  /** What the payer's key signs. */
+  /** What each keyholder signs. */
   readonly hash: Hex;
-  readonly #bytes: Uint8Array;
+  /** The envelope's bytes. */
+  readonly encoded: Hex;
+  readonly #authorities: Authority[];
 
   constructor(
     readonly envelope: Envelope,
     readonly steps: Steps,
   ) {
     const e = envelope;
-    const order = `01${hexOf(e.made ? madeFlag : 0, 1)}${e.chain}${e.id}${hexOf(e.date, 4)}`;
+    const flags = (e.made ? madeFlag : 0) | (e.space ? spaceFlag : 0) | (e.sponsor ? sponsorFlag : 0);
+    const order = `01${hexOf(flags, 1)}${e.chain}${e.id}${hexOf(e.date, 4)}`;
     const terms = steps.root + hexOf(steps.encoded.length, 2) + hexOf(steps.total, 8) + hexOf(e.placed, 4) + hexOf(0, 4);
     const window = hexOf(e.since, 4) + hexOf(e.expiry, 4) + hexOf(e.cutover, 4) + hexOf(e.maxFee, 8);
-    this.#bytes = hexToBytes(`${order}${terms}${window}${e.payer}00`);
-    this.hash = digestBytes("kestrel/transaction/v1", this.#bytes);
+    this.#authorities = [{ ...e, account: e.payer }, ...(e.sponsor ? [e.sponsor] : [])];
+    const [payer, sponsor = ""] = this.#authorities.map(packAuthority);
+    this.encoded = order + terms + window + payer + (e.space ?? "") + sponsor;
+    this.hash = digest("kestrel/transaction/v1", [this.encoded]);
   }
 
-  /** Returns a transaction for each step. */
-  signedWith(signature: Uint8Array): Transaction[] {
+  /** @internal */
+  static signatureOf(by: Hex, signature: Uint8Array): Signature {
     if (signature.length !== 64) throw new TypeError(`a signature has 64 bytes, and this one has ${signature.length}`);
-    const signatures = concatBytes(Uint8Array.of(0), signature);
+    return { by, signature: bytesToHex(signature) };
+  }
+
+  /** Returns a transaction for each step, if one Ed25519 key is all that must sign. */
+  signedWith(signature: Uint8Array): Transaction[] {
+    const [by = this.envelope.payer, ...others] = this.envelope.keyholders?.keys ?? [];
+    ensure(!others.length && !isPasskey(by), "the order is not one Ed25519 key's, so it needs a proposal");
+    return this.signedBy(new Map([[by, Draft.signatureOf(by, signature)]]));
+  }
+
+  /** @internal */
+  signedBy(all: Map<Keyholder, Signature>): Transaction[] {
+    const [envelope, signatures] = [hexToBytes(this.encoded), this.#authorities.map((a) => packSignatures(a, all)).join("")];
     return this.steps.encoded.map((step, number) => ({
       id: idOf(this.envelope, this.hash, number),
-      bytes: concatBytes(this.#bytes, step, hexToBytes(this.steps.paths[number]?.join("") ?? ""), signatures),
+      bytes: concatBytes(envelope, step, hexToBytes((this.steps.paths[number]?.join("") ?? "") + signatures)),
     }));
   }
 }
 
-const idOf = (e: Pick<Envelope, "chain" | "payer" | "id" | "date" | "expiry">, hash: Hex, step: number) =>
+const idOf = (e: Envelope, hash: Hex, step: number) =>
   paymentID(e.chain, leadOf(hash, step, e.expiry, e.date ? orderKeyOf(e) : 0n));
 
-/** Reads a transaction of any keyholders, and checks no signature. It gives nothing for one that does more than pay or cancel. */
-export function readTransaction(bytes: Hex) {
-  let at = 0;
-  const take = (count: number | bigint) => {
-    ensure(at + 2 * Number(count) <= bytes.length, "the transaction is cut short");
-    at += 2 * Number(count);
-    return bytes.slice(at - 2 * Number(count), at);
-  };
-  const uint = (count: number) => BigInt(`0x${take(count)}`);
-  const authority = () => {
-    const [account, flags] = [take(32), uint(1)];
-    if (flags & 1n) take((uint(2) % 256n) * 33n);
-    if (flags & 2n) take(10);
-    return account;
-  };
-  ensure(uint(1) === 1n, "the transaction is of a later version");
-  const [flags, chain, orderID, date, root, steps] = [uint(1), take(32), take(32), uint(4), take(32), uint(2)];
-  const terms = shortTerms(root, [steps, uint(8), uint(4), uint(4)]);
-  const [, expiry, , account] = [take(4), uint(4), take(12), authority()];
-  // A space takes the payer's place in the order's key.
-  const payer = flags & spaceFlag ? digest("kestrel/space/v1", [account, take(32)]) : account;
-  if (flags & sponsorFlag) authority();
-  const [order, stepAt] = [{ chain, payer, id: orderID, date, expiry }, at];
-  const id = (step: number) => idOf(order, digest("kestrel/transaction/v1", [bytes.slice(0, stepAt)]), step);
-  const [step, count, transfers] = [Number(uint(2)), Number(uint(2)), [] as Transfer[]];
-  const read = { id: id(step), account, key: orderKeyOf(order), terms, step, steps: Number(steps), transfers, cancels: false };
+function readAuthority(r: Reader): Authority {
+  const [account, flags] = [r.take(32), Number(r.uint(1))];
+  const keyholders = flags & keyholdersFlag ? readKeyholders(r) : undefined;
+  return { account, keyholders, grant: flags & grantFlag ? r.orderKey() : undefined };
+}
+
+function readEnvelope(r: Reader) {
+  ensure(r.uint(1) === 1n, "the transaction is of a later version");
+  const [flags, chain, id, date] = [Number(r.uint(1)), r.take(32), r.take(32), r.uint(4)];
+  const [root, steps, total, placed, asset] = [r.take(32), r.uint(2), r.uint(8), r.uint(4), r.uint(4)];
+  const window = { since: r.uint(4), expiry: r.uint(4), cutover: r.uint(4), maxFee: r.uint(8) };
+  const { account: payer, ...right } = readAuthority(r);
+  const [space, sponsor] = [flags & spaceFlag ? r.take(32) : undefined, flags & sponsorFlag ? readAuthority(r) : undefined];
+  const envelope: Envelope = { chain, payer, id, date, made: !!(flags & madeFlag), placed, ...window, ...right, space, sponsor };
+  return { envelope, root, steps: Number(steps), terms: shortTerms(root, [steps, total, placed, asset]) };
+}
+
+/** It stops at an operation that this library does not know, such as a migration's. */
+export function readStep(r: Reader) {
+  const [number, count] = [Number(r.uint(2)), Number(r.uint(2))];
+  const step: Step & Required<Pick<Step, "transfers" | "cancels" | "ends">> = { transfers: [], cancels: false, ends: [] };
   for (let i = 0; i < count; i++) {
-    const code = Number(uint(1));
-    if (code === opTransfer) transfers.push({ to: take(32), amount: uint(8), reference: uint(32) });
-    else if (code === opCancel) read.cancels = true;
-    else return undefined;
+    const code = Number(r.uint(1));
+    if (code === opTransfer) step.transfers.push({ to: r.take(32), amount: r.uint(8), reference: r.uint(32) });
+    else if (code === opCancel) step.cancels = true;
+    else if (code === opGrant) step.grant = readGrant(r);
+    else if (code === opEnd) step.ends.push(r.orderKey());
+    else if (code === opControl) step.control = readKeyholders(r);
+    else return { ...step, number, isKnown: false };
   }
-  const [leaf, path] = [digest("kestrel/step/v1", [bytes.slice(stepAt, at)]), [] as Hex[]];
-  while (1n << BigInt(path.length) < steps) path.push(take(32));
-  ensure(merkleRoot(leaf, BigInt(step), path) === root, "the step is not one of its envelope's");
-  return read;
+  return { ...step, number, isKnown: true };
+}
+
+/** It writes all that it has read anew, so that the bytes can hold nothing which the draft does not show. */
+export function readDraft(envelope: Hex, encoded: Hex[]): Draft {
+  const steps = encoded.map((step) => readStep(new Reader(step)));
+  ensure(
+    steps.every(({ isKnown }) => isKnown),
+    "the order does something that this library does not know; use `kestrel wallet`",
+  );
+  const draft = new Draft(readEnvelope(new Reader(envelope)).envelope, doing(...steps));
+  const isSame = draft.encoded === envelope && draft.steps.encoded.map(bytesToHex).join() === encoded.join();
+  ensure(steps.length && isSame, "its steps are not the envelope's");
+  return draft;
+}
+
+/** Reads a transaction of any keyholders, and checks no signature. Of a migration's it gives no operation. */
+export function readAnyTransaction(bytes: Hex) {
+  const r = new Reader(bytes);
+  const [[{ envelope, root, steps, terms }, signed], [{ number, ...step }, encoded]] = [r.part(readEnvelope), r.part(readStep)];
+  if (step.isKnown) {
+    const path = Array.from({ length: Math.ceil(Math.log2(steps)) }, () => r.take(32));
+    ensure(
+      merkleRoot(digest("kestrel/step/v1", [encoded]), BigInt(number), path) === root,
+      "the step is not one of its envelope's",
+    );
+  }
+  const id = idOf(envelope, digest("kestrel/transaction/v1", [signed]), number);
+  return { ...step, id, envelope, terms, step: number, steps };
+}
+
+/** Is readAnyTransaction, but gives nothing for one that does more than pay or cancel. */
+export function readTransaction(bytes: Hex) {
+  const { id, envelope, terms, step, steps, transfers, cancels, ...more } = readAnyTransaction(bytes);
+  if (!more.isKnown || more.grant || more.ends.length || more.control) return undefined;
+  return { id, account: envelope.payer, key: orderKeyOf(envelope), terms, step, steps, transfers, cancels };
 }
 
 /** Joins transactions as a post has them. */

@@ -3,8 +3,11 @@
 import * as v from "valibot";
 import { digest, hexOf } from "./digest.js";
 import { ensure } from "./errors.js";
+import { type Granted, grantedAt } from "./grant.js";
 import { zero } from "./hashes.js";
+import { type Keyholders, readKeyholders } from "./keyholders.js";
 import { hasPast, type OrderKey, packKey } from "./kinds.js";
+import { Reader } from "./reader.js";
 import { AccountProof, type Batch, Bytes, Hash, type Hex, type Holding, list, Uint } from "./shapes.js";
 import { indexOf, verifyAccount, verifyAnnex } from "./table.js";
 
@@ -37,7 +40,7 @@ export interface LastingOrder {
   has(step: number): boolean;
 }
 
-const [settingsKind, orderKind] = [0n, 3n];
+const [settingsKind, grantKind, holdKind, orderKind] = [0n, 1n, 2n, 3n];
 const [keyBytes, leafBytes] = [15, 1024];
 /** Is "/records" in ASCII. */
 const foldMark = "2f7265636f726473";
@@ -49,7 +52,11 @@ export class Records {
   readonly #index: bigint;
   readonly #parts: { prefix: Hex; values: Map<Hex, Hex> }[];
 
-  constructor(proof: RecordsProof, batch: Batch, address: Hex) {
+  constructor(
+    proof: RecordsProof,
+    batch: Batch,
+    readonly address: Hex,
+  ) {
     this.account = verifyAccount(proof.account, batch, address);
     verifyAnnex(proof.account, [proof.orders, proof.rules, supplyRoot(proof)], "the proof of records");
     this.second = batch.time / 1000n;
@@ -62,6 +69,27 @@ export class Records {
     return hasPast(this.account) ? never : BigInt(`0x0${this.#value(settingsKind, 0n).slice(0, 8)}`);
   }
 
+  /** There is none until the account is handed over. */
+  get controller(): Keyholders | undefined {
+    const keyholders = readKeyholders(new Reader(this.#value(settingsKind, 0n).slice(8) || "0000"));
+    return keyholders.need ? keyholders : undefined;
+  }
+
+  grant(key: OrderKey, since = this.second): Granted | undefined {
+    const value = this.#value(grantKind, key);
+    return value ? grantedAt(value, since) : undefined;
+  }
+
+  get grants(): [OrderKey, Granted][] {
+    return this.#all(grantKind).map(([key, value]) => [key, grantedAt(value, this.second)]);
+  }
+
+  /** All the money that the account has besides its balance: what its grants and its open payrolls hold. */
+  get reserved(): bigint {
+    const holds = [...this.grants.map(([, { held }]) => held), ...this.#all(holdKind).map(([, value]) => BigInt(`0x${value}`))];
+    return holds.reduce((sum, held) => sum + held, 0n);
+  }
+
   order(key: OrderKey): LastingOrder {
     const value = this.#value(orderKind, key);
     const byte = (at: number) => Number.parseInt(value.slice(2 * at, 2 * at + 2) || "0", 16);
@@ -72,10 +100,22 @@ export class Records {
   }
 
   #value(kind: bigint, order: OrderKey): Hex {
-    const key = hexOf(this.#index, 4) + hexOf(kind, 1) + packKey(order);
-    const part = this.#parts.find(({ prefix }) => key.startsWith(prefix));
+    const key = this.#prefixOf(kind) + packKey(order);
+    return this.#covering(key).get(key) ?? "";
+  }
+
+  #all(kind: bigint): [OrderKey, Hex][] {
+    const prefix = this.#prefixOf(kind);
+    const records = [...this.#covering(prefix)].filter(([key]) => key.startsWith(prefix));
+    return records.map(([key, value]) => [new Reader(key.slice(prefix.length)).orderKey(), value]);
+  }
+
+  #prefixOf = (kind: bigint) => hexOf(this.#index, 4) + hexOf(kind, 1);
+
+  #covering(keys: Hex): Map<Hex, Hex> {
+    const part = this.#parts.find(({ prefix }) => keys.startsWith(prefix));
     ensure(part, "the proof of records does not cover that");
-    return part.values.get(key) ?? "";
+    return part.values;
   }
 }
 

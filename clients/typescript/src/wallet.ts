@@ -1,11 +1,12 @@
+import { type Access, authorityOf, controllersSpace } from "./access.js";
 import { glance } from "./accounts.js";
 import { exitOf, isExit, readAddress } from "./address.js";
+import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
-import { type Ending, Errand, type SigningOptions } from "./errand.js";
-import { Cancelled, NoFunds, NoOrder, Refusal } from "./errors.js";
-import type { Signer } from "./key.js";
-import { kindOf } from "./kinds.js";
-import type { Look, Question, State } from "./look.js";
+import { type Ending, Errand, type SigningOptions, type Task } from "./errand.js";
+import { Cancelled, NoFunds, NoGrant, NoOrder, Refusal } from "./errors.js";
+import { newSeed, type Signer } from "./key.js";
+import type { Look, Question } from "./look.js";
 import {
   makeId,
   type Name,
@@ -14,47 +15,59 @@ import {
   type Order,
   type OrderName,
   type Row,
+  secondOf,
   spellingsOf,
   termsOfOrder,
 } from "./order.js";
+import { type OrderOutcome, outcomeOf, type Result, resultOf } from "./outcome.js";
 import { checkPayees } from "./payee.js";
 import { type Payroll, type PayrollOutcome, type Preview, paidRows, Sheet } from "./payroll.js";
-import type { Proven } from "./proof.js";
+import type { Key, Proposal } from "./proposal.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
-import { Hash, type Header, type Hex, shaped } from "./shapes.js";
+import { type PaymentRequest, termsOfRequest } from "./request.js";
+import { Hash, type Hex, shaped } from "./shapes.js";
 import { browserStore, type Store } from "./store.js";
-import { byTerms, cancelling, type Draft, paying } from "./transaction.js";
+import { byTerms, cancelling, type Draft, doing, paying, type Steps } from "./transaction.js";
 
 export type PayOptions = CallOptions & SigningOptions;
 
-/** What is proven of an order. It has an ID and a place if it rests on an entry, and a payment if an earlier release signed that. */
-export interface OrderOutcome extends Partial<Proven> {
-  key: string;
-  state: State;
-  block: Header;
-  /** Says that this call has sent nothing. */
-  earlier: boolean;
+/** A SharedAccount is any account, and the keys that a wallet has for it. The ledger says which of them must sign. */
+export interface SharedAccount extends Access {
+  /** It must be the grant's, if that names one. The orders' IDs are then apart from the account's own. */
+  payee?: string;
+  /** They are asked in turn until enough have signed. A call for which they are too few throws Unsigned. */
+  keys?: Key[];
+  /** It pays the fees. Its key must be among the others, or approve the proposal. */
+  sponsor?: Access;
 }
-
-/** Its status is dropped only if an earlier release's payment of the order overdrew. */
-export type Result = OrderOutcome & Pick<Proven, "status">;
 
 /** Clocks that differ by less than this are not set right. */
 const clockSlackSeconds = 5n;
 
-/** A Wallet signs with one key. The ledger pays each of its orders once, so after any error it is safe to make the same call again. */
+/** A Wallet pays from one account. The ledger pays each of its orders once, so after any error it is safe to make the same call again. */
 export class Wallet {
   readonly address: Hex;
+  readonly #keys: Key[];
+  /** What each of its orders says of the right by which it is signed. */
+  readonly #right: Pick<Name, "grant" | "space" | "sponsor">;
+  readonly #grantNames: string[];
   #knowsTime = false;
   #lastPayee = "";
 
   /** The store keeps only the anchor's newer keys. */
   constructor(
     private readonly client: Client,
-    private readonly signer: Signer,
+    signer: Signer | SharedAccount,
     store: Store | undefined = globalThis.indexedDB && browserStore(),
   ) {
-    this.address = shaped(Hash, signer.address, "the signer's address");
+    const shared: SharedAccount =
+      "address" in signer ? { account: shaped(Hash, signer.address, "the signer's address"), keys: [signer] } : signer;
+    const [{ account, grant }, sponsor] = [authorityOf(shared), shared.sponsor && authorityOf(shared.sponsor)];
+    if (sponsor?.account === account) throw new RangeError("an account can't be its own sponsor");
+    this.address = account;
+    this.#keys = shared.keys ?? [];
+    this.#right = { grant, sponsor, space: shared.payee === undefined ? undefined : readAddress(shared.payee) };
+    this.#grantNames = [shared.grant ?? [], shared.sponsor?.grant ?? []].flat();
     if (store) client.chain.anchor.keys.rememberIn(store);
   }
 
@@ -72,18 +85,68 @@ export class Wallet {
   async pay(order: Order, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
     const signal = signalOf(options);
     const { question, check } = await this.#ask(order, want, signal);
-    return this.#pay(question, { ...options, signal }, check);
+    return this.#pay(question, { ...options, signal, check });
   }
 
   /** Takes money out of the chain, to `to` or else to the wallet's own address. The client's claim then has the anchor pay it out. */
   async withdraw(order: Partial<OrderName> & Omit<Row, "to"> & { to?: string }, options: PayOptions = {}): Promise<Result> {
     const [{ to: typed = this.address }, signal] = [order, signalOf(options)];
     const { question } = await this.#ask({ ...order, to: exitOf(readAddress(typed)) }, "final", signal);
-    return this.#pay(question, { ...options, signal }, async () => {
+    const check = async ({ records }: Look) => {
+      if (order.to === undefined && (this.#right.grant || records.controller))
+        throw new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
       await this.#checkPayees([{ to: typed }], signal);
       const { on, max_outflow } = await this.client.escrow({ signal });
       if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
-    });
+    };
+    return this.#pay({ ...question, hints: { withdrawsTo: readAddress(typed) } }, { ...options, signal, check });
+  }
+
+  /** Pays a request. Show its words first. A repeat has the first outcome, even after the request has expired. */
+  async payRequest(request: PaymentRequest, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
+    checkFirmness(want);
+    const { key, steps } = termsOfRequest(request, this.client.genesis.chainID);
+    return this.#pay({ name: this.#lasting(key), steps, want, closes: secondOf(request.expires) || undefined }, options);
+  }
+
+  /** Makes and ends grants, or hands the account over. A repeat changes nothing, but throws NoGrant once its grant has been ended. */
+  async amend(amendment: Amendment, options: PayOptions = {}): Promise<Result> {
+    if (this.#right.grant) throw new TypeError("only the account's controller can make grants, or change who controls it");
+    const signal = signalOf(options);
+    const result = await this.#pay(this.#amending(amendment, controllersSpace), { ...options, signal });
+    // An outcome with no transaction rests on the record, which may be an old one.
+    if (!result.id && amendment.grant && !(await this.client.grant(this.address, result.key, { signal })))
+      throw new NoGrant(`${JSON.stringify(result.key)} was made and has been ended; a name serves once, so choose another`);
+    return result;
+  }
+
+  /** Revokes a grant and frees its hold, or finds that another has. The controller may end a hold only after its end. */
+  async endGrant(name: string, options: PayOptions = {}): Promise<Result> {
+    const signal = signalOf(options);
+    const space = this.#right.grant ? (await this.client.grant(this.address, name, { signal }))?.payee : controllersSpace;
+    return this.#pay(this.#amending({ end: [name] }, space), { ...options, signal, onlyEnds: true });
+  }
+
+  /** Is pay, and ends the wallet's grant in the same transaction, which frees the rest of its hold. */
+  async capture(order: Order & { key: string }, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
+    checkFirmness(want);
+    const [{ grant }, { rows, transfers }, signal] = [this.#right, termsOfOrder(order), signalOf(options)];
+    if (!grant || order.placed) throw new TypeError("a capture needs a wallet with a grant, and an order with no date");
+    const question = {
+      name: this.#lasting(order.key),
+      steps: doing({ transfers: transfers.sort(byTerms), ends: [grant] }),
+      want,
+    };
+    return this.#pay(question, { ...options, signal, check: () => this.#checkPayees(rows, signal) });
+  }
+
+  /** Is cancel for a proposal of the wallet's account, whatever it does and whoever has signed it. */
+  async cancelProposal({ id: key, envelope }: Proposal, options: PayOptions = {}): Promise<OrderOutcome> {
+    const { chain, payer, id, date, made, space } = envelope;
+    if (payer !== this.address || chain !== this.client.genesis.chainID)
+      throw new RangeError(`the proposal is for the account ${payer} on the chain ${chain.slice(0, 12)}`);
+    const name = { key, payer, id, date, made, space, placed: 0n };
+    return outcomeOf(name, await this.#cancel(name, options));
   }
 
   /** Ends an order for every device, for one fee. Check the state, which is paid if the cancel came too late. */
@@ -105,8 +168,8 @@ export class Wallet {
   async draft(order: Order, options: Omit<PayOptions, "onSending"> = {}): Promise<OrderOutcome & { draft?: Draft }> {
     const signal = signalOf(options);
     const { question, check } = await this.#ask(order, "final", signal);
-    const errand = this.#errand(question, signal);
-    const seen = await errand.see();
+    const errand = this.#errand(question, signal, options.at);
+    const seen = await errand.see(question);
     const outcome = outcomeOf(question.name, { ...seen, earlier: true });
     if (seen.state !== "unpaid") return outcome;
     await check();
@@ -131,7 +194,7 @@ export class Wallet {
         );
       if (needed > balance) throw new NoFunds(sheet.name.key, `it needs ${needed} with its fees, and the wallet has ${balance}`);
     };
-    const ending = await this.#errand(sheet, signal).run({ ...options, signer: this.signer, steps: sheet.steps, check });
+    const ending = await this.#errand(sheet, signal, options.at).run({ ...options, keys: this.#keys, steps: sheet.steps, check });
     if (ending.state === "cancelled") throw new Cancelled(sheet.name.key);
     return sheet.outcome(ending, ending.earlier);
   }
@@ -174,18 +237,26 @@ export class Wallet {
     };
   }
 
-  async #pay(question: Question & Pick<Sheet, "steps">, options: PayOptions, check: () => Promise<void>): Promise<Result> {
-    const { name, steps } = question;
-    const ending = await this.#errand(question, signalOf(options)).run({ ...options, signer: this.signer, steps, check });
-    if (ending.state === "cancelled") throw new Cancelled(name.key);
-    return {
-      ...outcomeOf(name, ending),
-      status: ending.state === "paid" ? "final" : ending.state === "dropped" ? "dropped" : "committed",
-    };
+  async #pay(question: Asked & { steps: Steps }, options: PayOptions & Pick<Task, "check" | "onlyEnds">): Promise<Result> {
+    const errand = this.#errand(question, signalOf(options), options.at);
+    return resultOf(question.name, await errand.run({ ...options, keys: this.#keys, steps: question.steps }));
+  }
+
+  #amending(amendment: Amendment, space: Hex | undefined) {
+    const steps = stepsOfAmendment(this.address, amendment);
+    // Whoever could guess the name could have used it up.
+    const name = this.#lasting(amendment.name ?? `change ${newSeed().slice(0, 32)}`);
+    return { name: { ...name, space }, steps, hints: { grants: amendment.end } };
+  }
+
+  #lasting(key: string): Name {
+    const name = nameOfOrder(this.address, { key });
+    if (name.made) throw new RangeError("this order needs a key of your own, and not one that a wallet made");
+    return name;
   }
 
   #cancel(name: Name, options: PayOptions): Promise<Ending> {
-    return this.#errand({ name }, signalOf(options)).run({ ...options, signer: this.signer, steps: cancelling() });
+    return this.#errand({ name }, signalOf(options), options.at).run({ ...options, keys: this.#keys, steps: cancelling() });
   }
 
   async #checkPayees(rows: Pick<Row, "to">[], signal: AbortSignal): Promise<void> {
@@ -206,19 +277,18 @@ export class Wallet {
   }
 
   #sheetOf(payroll: Payroll): Sheet {
-    return new Sheet(nameOfPayroll(this.address, payroll), payroll.rows);
+    return new Sheet({ ...this.#right, ...nameOfPayroll(this.address, payroll) }, payroll.rows);
   }
 
-  #errand({ name, steps, want = "final", isNew }: Omit<Question, "want"> & { want?: Firmness }, signal: AbortSignal): Errand {
-    return new Errand(this.client.chain, { name, steps, want, isNew }, signal);
+  #errand({ name, steps, want = "final", isNew, closes, hints }: Asked, signal: AbortSignal, at?: Date): Errand {
+    if (at && name.date) throw new RangeError("only an order with your own key and no date can be signed for a later time");
+    const grants = [...this.#grantNames, ...(hints?.grants ?? [])];
+    const question = { name: { ...this.#right, ...name }, steps, want, isNew, closes, opens: secondOf(at, "at") };
+    return new Errand(this.client.chain, { ...question, hints: { ...hints, ...(grants.length && { grants }) } }, signal);
   }
 }
+
+type Asked = Omit<Question, "want"> & { want?: Firmness };
 
 const payrollSignal = ({ rows }: Payroll, { signal }: CallOptions) =>
   signal ?? AbortSignal.timeout(60_000 + 10 * (rows?.length ?? 0));
-
-function outcomeOf({ key }: Name, { state, block, entry, earlier }: Ending): OrderOutcome {
-  if (!entry) return { key, state, block, earlier };
-  const { payment, ...proven } = entry;
-  return { ...proven, ...(kindOf(payment) !== "transaction" && { payment }), key, state, earlier };
-}

@@ -1,0 +1,109 @@
+// What an approver reads. The Go wallet has the same words.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { controllersSpace, grantKey, grantName } from "./access.js";
+import { exitOf, formatAddress, isExit } from "./address.js";
+import { hexOf } from "./digest.js";
+import type { Grant, Granted } from "./grant.js";
+import { formatKeyholder, type Keyholders } from "./keyholders.js";
+import type { OrderKey } from "./kinds.js";
+import { checkKey } from "./order.js";
+import { type Hex, maxUint64 } from "./shapes.js";
+import type { Draft, Step, Transfer } from "./transaction.js";
+import { never } from "./trie.js";
+
+/** Hints are what an order's bytes have only as hashes. Each is shown only if it leads to its hash. */
+export interface Hints {
+  /** The names of the grants that the order is signed under, or ends. */
+  grants?: string[] | undefined;
+  withdrawsTo?: Hex | undefined;
+}
+
+const unprintable = /[^\p{L}\p{M}\p{N}\p{P}\p{S} ]/gu;
+
+/** Spells out whatever could hide or reorder the words around it. */
+export const quoted = (text: string): string =>
+  JSON.stringify(text).replace(unprintable, (letter) => {
+    const code = letter.codePointAt(0) ?? 0;
+    return code > 0xffff ? `\\U${hexOf(code, 4)}` : `\\u${hexOf(code, 2)}`;
+  });
+
+const amountText = (amount: bigint) => amount.toLocaleString("en-US");
+export const secondText = (second: bigint): string => new Date(1000 * Number(second)).toISOString().replace(".000", "");
+
+/** Returns the printable text that a reference holds, or nothing. */
+export function textOfReference(reference: bigint): string {
+  const bytes = hexToBytes(hexOf(reference, 32));
+  try {
+    const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes).replace(/\0+$/, "");
+    return text.search(unprintable) < 0 ? text : "";
+  } catch {
+    return "";
+  }
+}
+
+export function transferWords({ to, amount, reference }: Transfer): string {
+  const exit = isExit(to) ? ", which is an exit from the chain to an address that is not shown" : "";
+  const text = reference > maxUint64 && textOfReference(reference);
+  const shown = text ? quoted(text) : reference > maxUint64 ? hexOf(reference, 32) : reference;
+  return `${amountText(amount)} to ${formatAddress(to)}${exit}${reference ? `, with the reference ${shown}` : ""}.`;
+}
+
+export const describeKeyholders = ({ need, keys }: Keyholders): string =>
+  (keys.length === 1 ? "" : `any ${need} of `) + keys.map(formatKeyholder).join(", ");
+
+function periodText(seconds: bigint): string {
+  const [length, unit] = seconds % 86_400n ? [3600n, "hour"] : [86_400n, "day"];
+  if (seconds % length) return `${seconds / 3600n}h${(seconds / 60n) % 60n}m${seconds % 60n}s`;
+  return seconds === length ? unit : `${seconds / length} ${unit}s`;
+}
+
+function describeGrant({ keyholders, end, payee, amount, period }: Grant): string {
+  const what = period ? `a limit of ${amountText(amount)} every ${periodText(period)}` : `a hold of ${amountText(amount)}`;
+  const endless = period ? "until it is ended" : "FOR EVER, unless its keyholders release it";
+  const whom = payee ? `only ${formatAddress(payee)}` : "anyone";
+  return `${what}, ${end === never ? endless : `until ${secondText(end)}`}, from which ${describeKeyholders(keyholders)} may pay ${whom}`;
+}
+
+/** Says what a grant allows, and what is left of it. */
+export function describeGranted(g: Granted): string {
+  const renewal = g.period ? ` before ${secondText((g.periodNumber + 1n) * g.period)}` : "";
+  return `${describeGrant(g)}; ${amountText(g.left)} is left for payments and their fees${renewal}`;
+}
+
+export function nameOfGrant(account: Hex, key: OrderKey, { grants = [] }: Hints): string {
+  const name = grants.find((name) => grantKey(account, name) === key);
+  return name ? quoted(checkKey(name)) : grantName(key);
+}
+
+function stepWords(account: Hex, { transfers = [], cancels, grant, ends = [], control }: Step, hints: Hints) {
+  const { withdrawsTo } = hints;
+  return [
+    ...transfers.map((transfer) =>
+      withdrawsTo && transfer.to === exitOf(withdrawsTo)
+        ? `Withdraw ${amountText(transfer.amount)} from the chain, for the anchor to pay out to ${formatAddress(withdrawsTo)}.`
+        : `Pay ${transferWords(transfer)}`,
+    ),
+    cancels && "Cancel this order, so that it never takes effect.",
+    grant && `Make a grant: ${describeGrant(grant)}.`,
+    ...ends.map((key) => `End the grant ${nameOfGrant(account, key, hints)}.`),
+    control && `HAND THE WHOLE ACCOUNT OVER to ${describeKeyholders(control)}. Its grants stay, unless this ends them.`,
+  ].map((line) => line && `  ${line}`);
+}
+
+export function wordsOf(id: string, { envelope: e, steps }: Draft, read: Step[], hints: Hints): string {
+  const fee = e.maxFee === maxUint64 ? "whatever the chain charges" : `at most ${amountText(e.maxFee)}`;
+  const feePayer = e.sponsor ? `The sponsor ${formatAddress(e.sponsor.account)}` : "The account";
+  const payee = e.space !== controllersSpace && e.space;
+  const lines = [
+    `The order ${quoted(id)} of the account ${formatAddress(e.payer)}:`,
+    ...read.flatMap((step) => stepWords(e.payer, step, hints)),
+    steps.total && `It pays ${amountText(steps.total)} in all.`,
+    e.grant && `It is signed under the grant ${nameOfGrant(e.payer, e.grant, hints)}.`,
+    e.date && `It is dated ${secondText(e.date)}, and another date would be another order.`,
+    payee && `Its ID is one of the payee ${formatAddress(payee)}, and not the account's own.`,
+    `${feePayer} pays the fee, which is ${fee}${read.length > 1 ? ` for each of ${read.length} steps` : ""}.`,
+    `It counts from ${secondText(e.since)} until ${secondText(e.expiry)}, on the chain ${e.chain.slice(0, 12)}.`,
+  ];
+  return `${lines.filter(Boolean).join("\n")}\n`;
+}
