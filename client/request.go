@@ -49,9 +49,12 @@ func (r *Request) Order() (Order, error) {
 	_, badMade := secondOf(r.Made)
 	_, badExpiry := secondOf(r.Expires)
 	order := Order{Key: fmt.Sprintf("request %s %s", r.To, r.ID)}
+	var total uint64
 	for _, share := range append([]Share{{r.To, r.Amount}}, r.Shares...) {
 		if share.Amount == 0 || share.To.IsExit() {
 			return Order{}, errors.New("each payee of a request needs a wallet's address, and an amount of at least 1")
+		} else if total += share.Amount; total < share.Amount {
+			return Order{}, errors.New("the request's amounts add up to more than 64 bits hold")
 		}
 		order.Transfers = append(order.Transfers, tx.Transfer{To: share.To, Amount: share.Amount, Reference: reference})
 	}

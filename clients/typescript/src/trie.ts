@@ -49,6 +49,8 @@ const foldMark = "2f7265636f726473";
 export class Records {
   readonly account: Holding;
   readonly second: bigint;
+  /** There is none until the account is handed over. */
+  readonly controller: Keyholders | undefined;
   readonly #index: bigint;
   readonly #parts: { prefix: Hex; values: Map<Hex, Hex> }[];
 
@@ -62,17 +64,13 @@ export class Records {
     this.second = batch.time / 1000n;
     this.#index = indexOf(proof.account, address);
     this.#parts = proof.parts.map((part) => ({ prefix: part.prefix, values: verifyPart(part, proof.trie) }));
+    const keyholders = readKeyholders(new Reader(this.#value(settingsKind, 0n).slice(8) || "0000"));
+    this.controller = keyholders.need ? keyholders : undefined;
   }
 
   /** What the account's lasting orders must name. */
   get cutover(): bigint {
     return hasPast(this.account) ? never : BigInt(`0x0${this.#value(settingsKind, 0n).slice(0, 8)}`);
-  }
-
-  /** There is none until the account is handed over. */
-  get controller(): Keyholders | undefined {
-    const keyholders = readKeyholders(new Reader(this.#value(settingsKind, 0n).slice(8) || "0000"));
-    return keyholders.need ? keyholders : undefined;
   }
 
   grant(key: OrderKey, since = this.second): Granted | undefined {
