@@ -115,6 +115,7 @@ These twelve decisions shaped Kestrel most.
 - [receipts](receipts.md): an index that a reset does not touch.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [thin-wallet](thin-wallet.md): the Go wallet as one loop of two calls, and why a payroll stalled at a follower.
+- [grants-in-typescript](grants-in-typescript.md): the same jobs in a browser, passkeys held to WebAuthn's rules, and what they add to a page's size.
 - [grants-in-wallets](grants-in-wallets.md): keyholders, proposals and holds in a thin wallet, and two ways in which a grant could take room for nothing.
 - [wallet-stories](wallet-stories.md): each story of the old wallets, and the test that tells it now.
 - [trying-to-pay-twice](trying-to-pay-twice.md): four wallets on one key under faults, and what a second reading found.

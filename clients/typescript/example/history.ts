@@ -2,6 +2,7 @@
 
 import {
   type Client,
+  describeReference,
   formatAddress,
   type Hex,
   isConversion,
@@ -57,7 +58,7 @@ export class History {
 
   #describe({ payment, status }: Proven, charged?: bigint): string {
     const { from, to, amount, reference } = { ...payment, ...transferIn(payment) };
-    const sum = amountText(amount) + (reference ? ` with reference ${reference}` : "");
+    const sum = amountText(amount) + (reference ? ` with reference ${describeReference(reference)}` : "");
     const fee = status === "final" ? `the fee of ${amountText(charged ?? 0n)}` : "nothing";
     if (kindOf(payment) === "deposit") return `received a deposit of ${sum}`;
     if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;

@@ -42,11 +42,16 @@ export function textOfReference(reference: bigint): string {
   }
 }
 
+/** Writes a reference as a number if it is short, and otherwise as its text or in hex. */
+export function describeReference(reference: bigint): string {
+  if (reference <= maxUint64) return `${reference}`;
+  const text = textOfReference(reference);
+  return text ? quoted(text) : hexOf(reference, 32);
+}
+
 export function transferWords({ to, amount, reference }: Transfer): string {
   const exit = isExit(to) ? ", which is an exit from the chain to an address that is not shown" : "";
-  const text = reference > maxUint64 && textOfReference(reference);
-  const shown = text ? quoted(text) : reference > maxUint64 ? hexOf(reference, 32) : reference;
-  return `${amountText(amount)} to ${formatAddress(to)}${exit}${reference ? `, with the reference ${shown}` : ""}.`;
+  return `${amountText(amount)} to ${formatAddress(to)}${exit}${reference ? `, with the reference ${describeReference(reference)}` : ""}.`;
 }
 
 export const describeKeyholders = ({ need, keys }: Keyholders): string =>

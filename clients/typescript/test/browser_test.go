@@ -296,7 +296,12 @@ func TestAReset(t *testing.T) {
 	site, net := openSite(t), devnettest.Start(t, 4*time.Second)
 	p := site.connect(t, net, 0, net.URLs...)
 	p.get(listen)
+	guest := site.connect(t, net, 1, net.URLs...)
+	guest.get(`void (window.hotel = kestrel.signerOf("` + seedOf(100) + `"), window.to = kestrel.formatAddress(hotel.address),
+		window.capture = (want) => new kestrel.Wallet(client, {account: wallet.address, grant: "room", payee: to, keys: [hotel]}).capture({key: "bill", to, amount: 30n}, want))`)
+	guest.want(`wallet.amend({name: "room", grant: {keyholders: {need: 1, keys: [to]}, payee: to, hold: 50n, until: new Date(4e12)}})`+status, "final")
 	net.Hold()
+	guest.want(`capture("committed")`+paid, "true")
 	p.get(`void (window.seen = [], window.paying = wallet.pay({key: "a", to: bob, amount: 5n}, "final", {onSending: (_, [id]) => {
 		window.id = id;
 		client.wait(id, "final", {onChange: (o) => o.block && seen.push(o.status + " " + o.block.fork)}).catch(() => {});
@@ -336,6 +341,8 @@ func TestAReset(t *testing.T) {
 	p.want(`second`+status, "final")
 	p.await(`seen.at(-1).startsWith("final") && seen.at(-1) !== "final 0"`)
 	p.await(`heard.includes("reset")`)
+	guest.want(`capture("final")`+status, "final")
+	guest.want(`client.holdings(wallet.address).then((h) => [h.balance, h.reserved])`, fmt.Sprint(net.Manifest.Balance-30-3*net.Genesis.Fee, ",0"))
 	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
 }
 

@@ -258,6 +258,7 @@ func TestTheManualsJobs(t *testing.T) {
 		must.Get(c.AwaitRequest(net.Context, request))
 		d.submit("request", "link", link)
 		d.says("#request .problem", "pays only once")
+		d.says("#payments", `paid 1,900 with reference "INV-7"`)
 		d.picture("request")
 		d.submit("request", "link", link+"&tip=5")
 		d.says("#request .problem", `does not know its field "tip"`)
