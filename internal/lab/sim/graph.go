@@ -1,6 +1,10 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
 
 // A pair is two nodes by index, the lower first.
 type pair [2]int
@@ -48,16 +52,32 @@ func (w *world) connect(up func(*node) bool) {
 		if len(inside) == 0 {
 			continue
 		}
-		reached, left := inside[:1:1], inside[1:]
-		for len(left) > 0 {
-			next := max(slices.IndexFunc(left, func(n *node) bool { return w.touches(n, reached) }), 0)
-			w.attach(left[next], reached)
-			reached, left = append(reached, left[next]), slices.Delete(left, next, next+1)
-		}
+		reached := w.join(inside)
 		for _, n := range w.nodesWhere(func(n *node) bool { return n.honest() && !slices.Contains(reached, n) }) {
 			w.attach(n, reached)
 		}
 	}
+	for _, set := range slices.Compact(slices.Clone(w.members.sets[w.model.ledgerHolders():])) {
+		w.connectVoters(set, up)
+	}
+}
+
+// connectVoters does without the suspended, which have left the set.
+func (w *world) connectVoters(set *chain.Set, up func(*node) bool) {
+	if voters := w.nodesWhere(func(n *node) bool { return up(n) && set.Has(n.id) }); len(voters) > 0 && len(set.Seated()) > len(set.Voters()) {
+		w.join(voters)
+	}
+}
+
+// join makes a connected graph of some nodes, and returns them in the order in which it reached them.
+func (w *world) join(nodes []*node) (reached []*node) {
+	reached, left := nodes[:1:1], nodes[1:]
+	for len(left) > 0 {
+		next := max(slices.IndexFunc(left, func(n *node) bool { return w.touches(n, reached) }), 0)
+		w.attach(left[next], reached)
+		reached, left = append(reached, left[next]), slices.Delete(left, next, next+1)
+	}
+	return reached
 }
 
 func (w *world) touches(n *node, group []*node) bool {
