@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -43,15 +44,19 @@ func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Has
 	return Holding{Len: length, Hash: hash}.SignedBy(chainID, reader)
 }
 
-// SignedBy is SignedThrough for a key of this process.
+// SignedBy is SignedThrough for a key of this process, whoever the holding names.
 func (h Holding) SignedBy(chainID chain.Hash, reader chain.Signer) Holding {
+	h.Reader = reader.Public()
 	return must.Get(h.SignedThrough(chainID, statement.Local(reader)))
 }
 
-// SignedThrough fills in the reader, its signature, and this build unless another is named.
+// SignedThrough signs, and fills in the reader and this build unless they are named. It fails for another reader's:
+// a standby may take over meanwhile, and what it said for itself does not cover what the validator has acknowledged.
 func (h Holding) SignedThrough(chainID chain.Hash, reader statement.Signer) (_ Holding, err error) {
-	h.Reader, h.Build = reader.Public(), cmp.Or(h.Build, release.Running())
-	h.Signature, err = reader.Sign(h.Statement(chainID))
+	h.Reader, h.Build = cmp.Or(h.Reader, reader.Public()), cmp.Or(h.Build, release.Running())
+	if h.Signature, err = reader.Sign(h.Statement(chainID)); err == nil && reader.Public() != h.Reader {
+		return Holding{}, errors.New("the node has taken over another key since it said what it holds")
+	}
 	return h, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 func (g *anchorGroup) restartAll() {
@@ -96,4 +97,26 @@ func TestAStandbyTakesOverForARollCallThatNoNodeAnswers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node signs off its loop, with the key that it has by then.
+func TestAnAnswerFromBeforeATakeoverIsNotSignedAsTheValidators(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 1, 3, withStandby(4), func(w *world, g *anchorGroup) {
+		active, standby := w.pairOfFirst()
+		validator := statement.Local(active.signer.key)
+		w.nodes[3].kill()
+		w.commitBlocks(2)
+		active.cutPower()
+		g.restartAll()
+		poller := &standby.process.replica.Poll
+		w.within(commitLimit, "it answers for itself", func() bool { return poller.Feed.IsAnswering() && !poller.Feed.PollMustWait() })
+		early := poller.Holding()
+		w.expect(standby.standsBy() && !early.HasPartner(), "it has taken over already")
+		w.within(commitLimit, "it takes over", func() bool { return poller.Self == validator.Public() })
+		_, err := early.SignedThrough(w.chainID, validator)
+		w.expect(err != nil, "the validator's key signed an answer that the anchor would count by itself")
+		_, err = poller.Holding().SignedThrough(w.chainID, validator)
+		w.expect(err == nil, "it can't answer now: %v", err)
+	})
 }

@@ -55,7 +55,7 @@ func (p *Poller) Needed() bool {
 
 // Holding returns what the node can tell the anchor that it holds.
 func (p *Poller) Holding() remote.Holding {
-	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Kept: p.Kept(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	h := remote.Holding{Reader: p.Self, Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Kept: p.Kept(), Able: p.able(), Roll: p.Feed.SavedRoll()}
 	if n := p.Feed.SavedNotice(); n != nil {
 		h.Noted = n.Block.Height
 	}
