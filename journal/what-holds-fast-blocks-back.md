@@ -40,7 +40,7 @@ Every change redraws the seeds, so a failure that few seeds have will still reac
 |---|---|---|---|
 | `-outages`, 2 of about 90 | A healed quorum made no block for 10 s. | The simulator's. It brought some nodes back and took others away, and within 2 s the anchor suspended those that were back, for their outage. The rest were no quorum of that set, so nothing was promised. | The absent nodes then return, and the clocks start again. `seed-500002-outages.toml` has it. `TestAChainGoesOnIfOneValidatorDiesAsAnotherIsSuspendedAndReturns` holds such a chain to the limit of a rescue. |
 | `-quick`, 1 of about 140 | A fresh payment waited 1.9 s, 6 s after the liars had stopped. | A liar had ceded its turns before two nodes and not before the third, and its words outlived it. The two waited for a deputy that had already passed the turn over. A crash in mid-broadcast, or a restart since, could do the same. | The word of a validator that has been silent for 3 s is forgotten. `TestALiarsTwoStoriesSpoilNoTurnOnceItIsGone` |
-| `-outages`, seed 8 at `9ed3990e` | No block had payments for 10 s after a reset. | The only way between two pairs of voters was a suspended validator. Nodes ask one for a batch only at their fourth try, as they would any guest, so three fresh batches lost their rounds. The simulator had connected each set as it is before suspension. | It connects the voters too, and the promise says so. The node is unchanged. Asking the suspended sooner was not built: those that have signed twice would get the same tries. |
+| `-outages`, seed 8 at `9ed3990e` | No block had payments for 10 s after a reset. | The only way between two pairs of voters was a suspended validator. It fetched no proposed batch, and nodes asked it only after the voters, so three fresh batches lost their rounds. | A suspended validator now fetches each proposed batch, and is asked for it where no linked voter backs it. One that has signed twice is not. `TestBatchesCrossASuspendedValidatorBetweenTwoGroupsOfVoters`. The first mend only had the simulator connect the voters, which narrowed promise 5, and was taken back. |
 
 ## The test of 1,000 validators no longer ends in time
 

@@ -23,7 +23,6 @@ func (m *model) readLog(log *anchor.Log) bool {
 			m.postedIn = append(m.postedIn, m.epoch)
 			m.w.members.admit(e.Registration, m.rulesAt(e.Index).MaxValidators)
 			m.w.healed.noteSet(m.w.now, m.w.members.sets[len(m.postedIn)])
-			m.w.connectVoters(m.w.members.sets[len(m.postedIn)], func(n *node) bool { return m.w.healed.up[n.id] })
 			m.w.note("registration", m.w.byKey[e.Registration.Key], e.Registration.Stake)
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)

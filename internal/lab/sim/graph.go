@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"slices"
-
-	"harbor.example/kestrel/chain"
-)
+import "slices"
 
 // A pair is two nodes by index, the lower first.
 type pair [2]int
@@ -52,32 +48,16 @@ func (w *world) connect(up func(*node) bool) {
 		if len(inside) == 0 {
 			continue
 		}
-		reached := w.join(inside)
+		reached, left := inside[:1:1], inside[1:]
+		for len(left) > 0 {
+			next := max(slices.IndexFunc(left, func(n *node) bool { return w.touches(n, reached) }), 0)
+			w.attach(left[next], reached)
+			reached, left = append(reached, left[next]), slices.Delete(left, next, next+1)
+		}
 		for _, n := range w.nodesWhere(func(n *node) bool { return n.honest() && !slices.Contains(reached, n) }) {
 			w.attach(n, reached)
 		}
 	}
-	for _, set := range slices.Compact(slices.Clone(w.members.sets[w.model.ledgerHolders():])) {
-		w.connectVoters(set, up)
-	}
-}
-
-// connectVoters does without the suspended, which have left the set.
-func (w *world) connectVoters(set *chain.Set, up func(*node) bool) {
-	if voters := w.nodesWhere(func(n *node) bool { return up(n) && set.Has(n.id) }); len(voters) > 0 && len(set.Seated()) > len(set.Voters()) {
-		w.join(voters)
-	}
-}
-
-// join makes a connected graph of some nodes, and returns them in the order in which it reached them.
-func (w *world) join(nodes []*node) (reached []*node) {
-	reached, left := nodes[:1:1], nodes[1:]
-	for len(left) > 0 {
-		next := max(slices.IndexFunc(left, func(n *node) bool { return w.touches(n, reached) }), 0)
-		w.attach(left[next], reached)
-		reached, left = append(reached, left[next]), slices.Delete(left, next, next+1)
-	}
-	return reached
 }
 
 func (w *world) touches(n *node, group []*node) bool {

@@ -121,6 +121,30 @@ func TestAChainGoesOnIfOneValidatorDiesAsAnotherIsSuspendedAndReturns(t *testing
 	})
 }
 
+// Whoever proposes, two voters that the quorum needs can get the batch only from the suspended validator.
+func TestBatchesCrossASuspendedValidatorBetweenTwoGroupsOfVoters(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	playWithGroup(t, 3, 3, ofValidators(5), func(w *world, _ *anchorGroup) {
+		bridge := w.nodes[0]
+		w.suspendSoon()
+		bridge.kill()
+		w.awaitSuspended(chain.MinSuspendAfter+commitLimit, bridge)
+		bridge.start()
+		w.awaitLevel(bridge, commitLimit)
+		for _, a := range w.nodes[1:3] {
+			each(w.nodes[3:], func(b *node) { w.sever(a, b) })
+		}
+		w.runFor(5 * time.Second)
+		defer w.keepProbing()()
+		failed, tip := statusOf(bridge).Counters.ExtraRounds, w.model.head().Tip.Seq
+		w.commitBlocks(10)
+		w.awaitSuspended(0, bridge)
+		failed, batches := statusOf(bridge).Counters.ExtraRounds-failed, w.model.head().Tip.Seq-tip
+		w.expect(failed == 0 && batches == 10, "10 blocks brought %d batches, and %d rounds failed", batches, failed)
+	})
+}
+
 func TestTheDefaultSuspendsADeadValidatorAfterFiveMinutes(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)

@@ -242,6 +242,9 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 		if m.PullBatchHeaders(&f.headers, f.lacks, downTo) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
 			want := wire.Want{Kind: wire.WantBatchHeaders, ID: f.lacks.ID, Count: 1}
 			m.Peers.AskAnHonestOne(&f.headers, goal.Set, want, holdersOf(f.lacks.Seq).Claims)
+			if bridge := m.Peers.Pick(goal.isBridge); bridge != nil {
+				m.Peers.Ask(bridge, want)
+			}
 		}
 		return nil
 	}
@@ -367,7 +370,7 @@ func (m *Machine) sourcesOf(batch chain.BatchHeader, need peers.Need, goal Goal)
 		return sources
 	}
 	if backers := goal.Backers(batch.Ref()); backers != nil {
-		sources.Claims = backers
+		sources.Claims = func(p *peers.Peer) bool { return backers(p) || goal.isBridge(p) }
 		sources.Retry = min(peers.RetrySmall+time.Duration(batch.Count)*timeAPayment, peers.RetryBulk)
 		if batch.Ref() == goal.Locked {
 			sources.Copies = min(mostCopies, copiesBytes/max(sources.Bytes, 1))
@@ -375,6 +378,8 @@ func (m *Machine) sourcesOf(batch chain.BatchHeader, need peers.Need, goal Goal)
 	}
 	return sources
 }
+
+func (g Goal) isBridge(p *peers.Peer) bool { return g.Bridges != nil && g.Bridges(p) }
 
 func holdersOf(seq uint64) peers.Sources {
 	return peers.Sources{

@@ -53,6 +53,8 @@ type Goal struct {
 	// Backers matches the peers that have proposed or voted for a batch, if it is a candidate for the
 	// next block. Otherwise it returns nil. A status gives only a sequence number, which rivals share.
 	Backers func(chain.BatchRef) func(*peers.Peer) bool
+	// Bridges matches the peers that fetch such a batch and cast no vote. It may be nil.
+	Bridges func(*peers.Peer) bool
 	// Locked is the batch of a prevote quorum for the next block, or zero. No other may commit.
 	Locked chain.BatchRef
 	// Accounts is the number of anchored accounts here, which a peer may name by their indexes.

@@ -1,6 +1,8 @@
 package height
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/proposals"
@@ -38,6 +40,14 @@ func (c *Current) BackersOf(ref chain.BatchRef) func(*peers.Peer) bool {
 		block, _ := h.Evidence.Candidate(vote.Value)
 		return voted && block.Tip == ref
 	}
+}
+
+// Bridges reports that a key is suspended, and not for signing twice. It casts no vote that would show what it
+// holds, and yet it may be the only way between two groups of voters.
+func (c *Current) Bridges(key chain.Key) bool {
+	set := c.Set
+	return len(set.Seated()) > len(set.Voters()) && !set.Has(key) && !c.Anchor.HasSignedTwice(key) &&
+		slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return v.Key == key })
 }
 
 func (s *State) voteOf(key chain.Key, at chain.Position) (chain.Vote, bool) {

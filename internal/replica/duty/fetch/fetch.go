@@ -80,7 +80,7 @@ func (f *Fetcher) Step() {
 	set := f.Height.Set
 	work := f.CatchUp.Step(catchup.Goal{
 		Fork: f.Fork(), Set: set, Tips: []chain.BatchRef{f.Judge.Wanted(), f.Orphans.Carry.Goal()}, Through: f.carryThrough(),
-		Awaited: f.awaited, Backers: f.backersOf, Locked: f.Height.Evidence.ValidTip(), Accounts: f.Store.AnchoredAccounts(),
+		Awaited: f.awaited, Backers: f.backersOf, Bridges: f.bridges, Locked: f.Height.Evidence.ValidTip(), Accounts: f.Store.AnchoredAccounts(),
 		End: f.Orphans.CarryEnd(), Pace: f.IdlePace(), Wallets: f.Store.HeadSize(), Votes: set.Has(f.Self),
 		Follower: !set.Has(f.Self) && !f.Net.Joining(), DiskFull: f.Upkeep.Disk().Full, NoRoomForBlocks: !f.Upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !f.Upkeep.HasRoomToJump(), Archive: f.Archive.Kept(), Unarchived: f.unarchived(),

@@ -49,3 +49,5 @@ func (f *Fetcher) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {
 	}
 	return f.Height.BackersOf(ref)
 }
+
+func (f *Fetcher) bridges(p *peers.Peer) bool { return f.Height.Bridges(p.Key) }

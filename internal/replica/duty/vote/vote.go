@@ -91,6 +91,9 @@ func (v *Voter) Step() {
 	v.Judge.ForgetWanted()
 	ballots, wake := h.Rounds.Step(v.Now(), voting)
 	v.Clock.Reached(wake)
+	if prop := v.Height.ProposalAt(h.Round()); prop != nil && v.Height.Bridges(v.Self) {
+		v.Judge.Valid(prop.Hash) // it fetches the batch as a voter would, for the voters behind it
+	}
 	for _, ballot := range ballots {
 		v.castBallot(ballot)
 	}
