@@ -76,6 +76,7 @@ These twelve decisions shaped Kestrel most.
 - [gathering-votes](gathering-votes.md): the first collectors, for 1,000 validators.
 - [deputies](deputies.md): far and stalling validators cede their turns.
 - [cutting-ahead](cutting-ahead.md): the next batch crosses during the votes, and voters make the block themselves.
+- [reading-deputies-and-early-cuts](reading-deputies-and-early-cuts.md): a second reading of those two, and of the roll call after a takeover.
 - [cost-of-a-pass](cost-of-a-pass.md): a pass of the loop looks only at the peers that changed.
 - [busy-quick-blocks](busy-quick-blocks.md): what holds 25,000 a second back among 150, and the peak beside the last release.
 - [tracks](tracks.md): collectors that follow distance, for votes, batches and runs.

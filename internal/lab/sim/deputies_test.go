@@ -90,11 +90,11 @@ func (w *world) misstate(liars []*node, word func(to *node) wire.Turns) {
 func (w *world) couldClaimNext(n *node) bool {
 	head := w.model.head()
 	wordOf := func(key chain.Key) wire.Turns { return w.nodeOf(key).process.replica.Height.Ceding.Word(head.Fork) }
-	if drawn := w.rotaAfter(head)[0]; drawn == n.id || !wordOf(drawn).Cedes.Has(head.Height+1) {
+	if drawn := w.rotaAfter(head)[0]; drawn == n.id || !wordOf(drawn).CedesAt(head.Height+1) {
 		return drawn == n.id
 	}
 	for _, key := range w.anchor.authority.Log().Deputies(head, head.Height+1, n.process.replica.Height.HeaderAt) {
-		if key == n.id || (wordOf(key).Serves.Has(head.Height+1) && !wordOf(key).Cedes.Has(head.Height+1)) {
+		if key == n.id || wordOf(key).Serves.Has(head.Height+1) {
 			return key == n.id
 		}
 	}
@@ -110,9 +110,13 @@ func TestFarAndStallingValidatorsCedeTheirTurnsAtNoCost(t *testing.T) {
 		w.rob(robbed, 0.4)
 		turns, d := w.watchFirstTurns(), w.beginDay(nil)
 		w.runFor(3 * time.Second)
-		noSetback, ceded := w.expectNoSetback(), 0
+		noSetback, ceded := w.expectNoSetback(robbed), 0
+		pulled, missed := statusOf(robbed).Counters.BatchesPulled, uint64(0)
 		for range 60 {
 			drawn, proposer := turns.next()
+			if robbed.process.replica.Height.Number+2 <= w.model.head().Height {
+				missed++ // a node that sleeps through several heights can't keep their parts
+			}
 			w.expect(proposer != robbed && siteOf(proposer.index) != 3, "%s has proposed", proposer)
 			if drawn != proposer {
 				ceded++
@@ -120,6 +124,8 @@ func TestFarAndStallingValidatorsCedeTheirTurnsAtNoCost(t *testing.T) {
 		}
 		w.expect(ceded > 10, "%d turns were ceded", ceded)
 		noSetback()
+		pulled = statusOf(robbed).Counters.BatchesPulled - pulled
+		w.expect(pulled <= missed, "the stalling machine pulled %d batches, and slept through %d", pulled, missed)
 		d.crowd.stopped = true
 	})
 }

@@ -16,11 +16,13 @@ func spreadingSet(p *plan) {
 }
 
 // expectNoSetback fails if a round has failed or a batch was pulled whole since it was called.
-func (w *world) expectNoSetback() (check func()) {
+func (w *world) expectNoSetback(mayPull ...*node) (check func()) {
 	setbacks := func() (count uint64) {
 		for _, n := range w.nodesWhere((*node).honest) {
 			counters := n.process.replica.Status().Counters
-			count += counters.ExtraRounds + counters.BatchesPulled
+			if count += counters.ExtraRounds; !slices.Contains(mayPull, n) {
+				count += counters.BatchesPulled
+			}
 		}
 		return count
 	}

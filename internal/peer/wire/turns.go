@@ -11,6 +11,9 @@ type Turns struct {
 	Serves Heights `json:"serves,omitzero"`
 }
 
+// CedesAt lets an offer to serve stand, or liars could have every honest validator cede by making each slow for a moment.
+func (t Turns) CedesAt(height chain.Height) bool { return t.Cedes.Has(height) && !t.Serves.Has(height) }
+
 // Heights begin at From, and end before Until.
 type Heights struct {
 	From  chain.Height `json:"from"`

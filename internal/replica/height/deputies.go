@@ -9,11 +9,11 @@ import (
 
 // firstTurn returns who has the first turn at a height: the validator that was drawn, or the first deputy that serves if that has ceded it.
 func (c *Current) firstTurn(number chain.Height, drawn chain.Key, deputies func() []chain.Key) chain.Key {
-	if !c.wordOf(drawn).Cedes.Has(number) {
+	if !c.wordOf(drawn).CedesAt(number) {
 		return drawn
 	}
 	for _, key := range deputies() {
-		if word := c.wordOf(key); word.Serves.Has(number) && !word.Cedes.Has(number) {
+		if c.wordOf(key).Serves.Has(number) {
 			return key
 		}
 	}
@@ -21,7 +21,7 @@ func (c *Current) firstTurn(number chain.Height, drawn chain.Key, deputies func(
 }
 
 // Cedes reports that a validator would cede its first turn at this height.
-func (c *Current) Cedes(key chain.Key) bool { return c.wordOf(key).Cedes.Has(c.Number) }
+func (c *Current) Cedes(key chain.Key) bool { return c.wordOf(key).CedesAt(c.Number) }
 
 func (c *Current) wordOf(key chain.Key) wire.Turns {
 	if key == c.Self {
@@ -50,6 +50,19 @@ func (c *Current) deputiesAfter(parent chain.Header, number chain.Height) []chai
 // IsDeputed reports that a round's proposal, which must be kept, is a deputy's.
 func (c *Current) IsDeputed(round chain.Round) bool {
 	return round == 0 && c.HasDeputies() && c.ProposalAt(0).Proposer != c.RotaAt(c.Number).Proposer(0)
+}
+
+// HasGivenUpFirstTurn reports that a proposer has left its own round, as one does that inherits it from a deputy which it has just passed over.
+func (c *Current) HasGivenUpFirstTurn(round chain.Round) bool {
+	if round > 0 || !c.HasDeputies() {
+		return false
+	}
+	seat, member := c.Set.Index(c.ProposerOf(0))
+	if !member {
+		return false
+	}
+	wish, _ := c.Tally.Said(seat)
+	return wish > 0
 }
 
 // ProposerOfCommit returns who proposed in the round that has committed this height, or zero if that may have been any deputy.

@@ -67,6 +67,9 @@ func (j *Judge) Proposed(round chain.Round) (chain.Hash, bool) {
 func (j *Judge) ProposerPresence(round chain.Round) consensus.Presence {
 	proposer := j.Height.ProposerOf(round)
 	presence := j.Progress.ProposerPresence(proposer)
+	if presence == consensus.Up && j.Height.HasGivenUpFirstTurn(round) {
+		return consensus.Gone
+	}
 	if presence == consensus.Up && j.Spread.Receiver.Streaming(proposer) {
 		return consensus.Streaming
 	}
