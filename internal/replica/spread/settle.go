@@ -179,10 +179,11 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	maps.DeleteFunc(r.drafted, func(ref chain.BatchRef, _ drafted) bool { return ref.Seq <= tip.Seq })
 	r.dropEnded()
 	reached := r.reachedBy(header)
-	r.Pool.Reached(reached, !r.isFull(int(header.Count)) && !r.leftOut(header))
+	hadRoom := !r.isFull(int(header.Count))
+	r.Pool.Reached(reached, hadRoom && !r.leftOut(header))
 	r.traffic.noteBatch(header, r.livePayments())
 	r.traffic.lagging = r.traffic.busy && min(header.Time, r.Clock.Now()).Sub(reached) >= confirmTime
-	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held)) >= runLife })
+	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held, hadRoom)) >= runLife })
 	stats := r.Pool.Stats()
 	r.Log.Debug("runs settled", "seq", tip.Seq, "runs", len(r.live), "unchecked", len(r.unchecked), "held", r.credit.held, "wasted", r.wasted,
 		"own", r.credit.of(r.Self).held, "waiting", stats.Waiting, "handed_again", stats.HandedAgain, "behind", r.Clock.Now().Sub(reached))
@@ -198,8 +199,9 @@ func (r *Runs) livePayments() (count int) {
 
 // waitingSince allows for an owner's runs entering in order: while earlier ones do, a later one only waits for its link.
 // One that no quorum has gains no time so, since this node's turns may be the only ones that take from it.
-func (r *Runs) waitingSince(held *run) chain.Time {
-	lost := !held.confirmed && r.Turns.Set().MeetsEveryQuorum(held.lacking)
+// Nor does one of its own that has begun to enter, once a batch with room leaves the rest: the others have ended it.
+func (r *Runs) waitingSince(held *run, hadRoom bool) chain.Time {
+	lost := !held.confirmed && r.Turns.Set().MeetsEveryQuorum(held.lacking) || hadRoom && held.number > 0 && held.entered > 0
 	if a := r.credit.of(held.origin); a.movedTo <= held.arrived && !lost {
 		return max(held.arrived, a.movedAt)
 	}
