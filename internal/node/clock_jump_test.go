@@ -55,8 +55,15 @@ func jumpTogether(t *testing.T, before, during func(*cluster)) *cluster {
 	await(c, 0, "/v1/status", voting)
 	before(c)
 	lead.Store(int64(time.Hour))
-	await(c, 0, "/v1/status", func(s api.Status) bool { return voting(s) && jumping.Doubted() == 0 })
-	id, _ := postExpiring(c, 0, 0, time.Hour)
+	var id chain.Hash
+	// The node may have yet to notice the jump, and refuses the payment while it doubts its clock.
+	await(c, 0, "/v1/status", func(s api.Status) bool {
+		status := 0
+		if voting(s) && jumping.Doubted() == 0 {
+			id, status = postExpiring(c, 0, 0, time.Hour)
+		}
+		return status/100 == 2
+	})
 	await(c, 0, "/v1/payments/"+id.String(), final)
 	during(c)
 	stop()
