@@ -115,8 +115,22 @@ func (r *run) onReset(ctx context.Context, fork chain.Fork, first chain.Height) 
 	})
 	if len(discarded) > 0 {
 		r.say("reset to fork %d: a node discarded blocks %d to %d", fork, first, last)
-		r.tasks.Go(func() { r.meddle(ctx, discarded) })
+		r.tasks.Go(func() {
+			if r.HoldersAway == nil || !r.HoldersAway() || r.awaitRolledBack(ctx) {
+				r.meddle(ctx, discarded)
+			}
+		})
 	}
+}
+
+// awaitRolledBack reports whether the new fork has every rolled-back payment before ctx ends.
+func (r *run) awaitRolledBack(ctx context.Context) bool {
+	for len(r.unsettledIf(1, func(_ uint32, s *slot) bool { return s.seen })) > 0 {
+		if !pause(ctx, meddleGap) {
+			return false
+		}
+	}
+	return true
 }
 
 // meddle resends rolled-back payments, and tries to spend their nonces on others.

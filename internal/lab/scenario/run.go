@@ -347,6 +347,7 @@ func (r *run) loadConfig(stop <-chan struct{}) load.Config {
 		Anchor: r.plan.AnchorURL(),
 		Crowd:  r.Load.Crowd, Resend: int(r.Load.Resend), Respend: int(r.Load.Respend), Storm: int(r.Load.Storm),
 		Stop: stop, Say: r.say,
+		HoldersAway: func() bool { return r.Expect.Fallback && len(r.up()) < r.size() },
 		Progress: func(p load.Progress) {
 			if elapsed := p.Elapsed.Round(time.Second); elapsed-shown >= r.ProgressEvery {
 				shown = elapsed
