@@ -50,3 +50,16 @@ func TestASwampedNodeSendsAndIsSentOnlyAFewOffers(t *testing.T) {
 		}
 	}
 }
+
+func TestTheThirdTryIsSmallWhileAValidatorIsSwamped(t *testing.T) {
+	for swamped, shrunk := range map[bool][]int{false: {1, 1, 1, 4, 16, 64}, true: {1, 1, 16, 16, 16, 64}} {
+		r := newEqualRig()
+		usual, _ := r.Streamer.Whole(Batch{})
+		r.Say(1, wire.Status{Voting: true, Swamped: swamped})
+		for failed, by := range shrunk {
+			if most, _ := r.Streamer.Whole(Batch{FailedRounds: failed}); most != usual/by {
+				t.Errorf("swamped %t, after %d failed rounds: a batch may take %d of the usual %d", swamped, failed, most, usual)
+			}
+		}
+	}
+}
