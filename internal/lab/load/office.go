@@ -125,7 +125,7 @@ func (o *office) workPoor(ctx context.Context, s script, payer *keys.Private, ro
 
 func (o *office) second() uint64 { return uint64(time.Now().Add(o.record.AnchorAhead).Unix()) }
 
-// work returns when all of a job's workers have ended, and reports whether any saw its transaction become final.
+// work returns when all of a job's workers have ended, and reports whether one of its transactions is final.
 func (o *office) work(ctx context.Context, s script, payer *keys.Private, rows []tx.Transfer) (taken bool) {
 	job := &sheet{script: s, payer: payer, rows: rows, begun: o.second()}
 	o.with(func() {

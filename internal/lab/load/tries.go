@@ -28,9 +28,14 @@ func (o *office) press(ctx context.Context, job *sheet, t *tx.Signed) (again boo
 		refusal := o.stay(ctx, node, t, &try)
 		_, starved := o.starved.Load(t.Payer())
 		unfunded := starved || (job.poor && !job.toppedUp)
-		switch last := try.Last(); {
-		case last.Status == chain.StatusFinal:
+		last := try.Last()
+		// A replay can bring back an earlier signing, whose block its worker never heard of.
+		if last.Status == chain.StatusFinal || (last.Status == chain.StatusDropped && last.Reason == chain.ReasonReplaced) ||
+			(refusal != nil && refusal.Code == api.CodeOrderClosed && refusal.Refusal == tx.RefusedTaken) {
 			job.taken.Store(true)
+		}
+		switch {
+		case last.Status == chain.StatusFinal:
 			if t.IsCancel() || rand.IntN(provenEvery) == 0 {
 				try.Proof = o.prove(ctx, node, t.ID())
 			}
