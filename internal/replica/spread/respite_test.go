@@ -63,3 +63,20 @@ func TestTheThirdTryIsSmallWhileAValidatorIsSwamped(t *testing.T) {
 		}
 	}
 }
+
+func TestTheThirdTryTakesNoLargeRunsWhileAValidatorIsSwamped(t *testing.T) {
+	r := newEqualRig()
+	r.Say(1, wire.Status{Voting: true, Swamped: true})
+	small, _ := r.Streamer.Whole(Batch{FailedRounds: 2})
+	r.show(1, runOf(0, small, 0))
+	if r.checkRuns(); r.Streamer.RunsWouldSwamp(2) {
+		t.Error("runs that fit are too much")
+	}
+	r.show(1, runOf(small, 1, 0))
+	if r.checkRuns(); !r.Streamer.RunsWouldSwamp(2) || r.Streamer.RunsWouldSwamp(1) {
+		t.Error("larger runs must be too much after two failed rounds, and no sooner")
+	}
+	if r.Say(1, wire.Status{Voting: true}); r.Streamer.RunsWouldSwamp(2) {
+		t.Error("they are too much although nobody is swamped")
+	}
+}

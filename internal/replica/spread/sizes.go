@@ -35,14 +35,17 @@ func (c *Config) busyFrom() int { return 2 * c.unit() }
 
 // mostSpelled is how many payments a proposer sends itself, in parts or in a whole batch. It is what a quiet
 // chain gathers in a few failed rounds. More of those lower it, since the size may be why they fail.
-// A swamped validator may be the only way to others, and passes a batch on only once it has checked it.
-// Each try then takes seconds, so the sizes in between are skipped.
 func (c *Config) mostSpelled(failedRounds int) int {
-	swamped := func(v chain.Validator) bool { return c.Peers.Swamped(v.Key) }
-	if failedRounds >= 2 && slices.ContainsFunc(c.Turns.Set().Voters(), swamped) {
+	if c.strained(failedRounds) {
 		failedRounds = max(failedRounds, 4)
 	}
 	return 8 * c.unit() >> min(2*max(failedRounds-2, 0), 10)
+}
+
+// strained reports that rounds keep failing while a validator is swamped. That one may be the only way to others,
+// and passes a batch on only once it has checked it. Each try then takes seconds, so the next must be small.
+func (c *Config) strained(failedRounds int) bool {
+	return failedRounds >= 2 && slices.ContainsFunc(c.Turns.Set().Voters(), func(v chain.Validator) bool { return c.Peers.Swamped(v.Key) })
 }
 
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.

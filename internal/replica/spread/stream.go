@@ -89,6 +89,12 @@ func (s *Streamer) Streams() bool {
 	return t.offers != nil || (!s.Pool.Paused() && (len(s.runs.live) > 0 || s.tray.unread(t.at)+s.tray.waiting >= s.leastPart()))
 }
 
+// RunsWouldSwamp reports that the next batch must be smaller than runs would make it.
+// A voter that gets no parts checks all their payments, and every voter checks their stand-ins.
+func (s *Streamer) RunsWouldSwamp(failedRounds int) bool {
+	return s.strained(failedRounds) && s.runs.ready > s.mostSpelled(failedRounds)
+}
+
 func (s *Streamer) leastPart() int { return min(leastPart, (s.maxBatch()+maxParts-1)/maxParts) }
 
 // NextPart returns a job that cuts a part, if enough is new. The ledger's head must be at the parent.

@@ -21,7 +21,7 @@ type attempts struct {
 type setbacks struct {
 	// slowRounds have failed although their proposer was there.
 	slowRounds int
-	// plain says that the batch goes whole, since even confirmed runs have just failed.
+	// plain says that the batch goes whole, since even confirmed runs have just failed, or would be too much for a swamped validator.
 	plain bool
 }
 
@@ -42,7 +42,7 @@ func (p *Proposer) RoundFailed(round chain.Round) {
 	prop := p.Height.ProposalAt(round)
 	if proposer := p.Height.ProposerOf(round); prop != nil || p.Progress.ProposerPresence(proposer) == consensus.Up {
 		p.slowRounds++
-		p.plain = p.slowRounds > 1 && p.Spread.Receiver.NamedRuns(p.Height.Position(round, chain.Propose))
+		p.plain = p.slowRounds > 1 && p.Spread.Receiver.NamedRuns(p.Height.Position(round, chain.Propose)) || p.Spread.Streamer.RunsWouldSwamp(p.slowRounds)
 		p.Log.Info("a round failed", "fork", p.Fork(), "height", p.Height.Number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
 	p.tipRefused = p.tipRefused || (prop != nil && prop.Signed.Header.Tip != p.Chain.Head().Tip)
