@@ -116,3 +116,7 @@ Among 12, offers and owners give the same wait at 25,000, and differ only in pac
 Both designs answer machines that their hosts stall, and act only among over 32 validators with real distances, where one machine has too few cores. The lost site is repeated because the load's streams and a returning node's turns were mended. The runs use the reference cluster.
 
 **Answer.** A calm day's worst final wait was 0.57 s with deputies, and 0.50 s with both. The lost site cost 2.2 s. See [where the time goes](where-the-time-goes.md#with-deputies-and-batches-that-are-cut-ahead).
+
+## 13. Does half a second hold again, and through a reset?
+
+Question 12 has one calm run, and no reset with deputies or batches that are cut ahead. The rule for ceding has changed since. A rival rule for a sudden load can't be judged on one machine, where the simulator shows neither the problem nor a gain.
