@@ -37,3 +37,9 @@ Anyone can say that it is swamped. So an owner gets a respite only while payment
 **Test.** `TestABurstAndAFloodDoNotStallAThinGraph` runs all 12 variations. It was an expected failure, and all pass now, with at most 6.6 s between blocks. `respite_test.go`, `TestASwampedRelayIsSparedOnlyLargeOffers` and `TestARestingOwnerLosesNoPaymentAndHoldsUpNoOther` cover the parts.
 
 **Later.** A tester, a model, then showed on real processes that [a ring of seven does not drain a burst from 64 wallets](../../internal/lab/openbug/testdata/repairs/few-links-never-drain-a-burst/README.md), though blocks keep coming. `babb51e` collapsed too, but less, in one run. [That had another cause](ring-splits-senders-among-owners.md).
+
+**Retries that shrank too slowly.** With fast blocks, variation 5 had no block for 10 s. Both relays were 3 to 4 s behind, and a node passes a batch on only once it has checked it. Rounds failed with 430 and 250 payments, at about 2.5 s each. After two failed rounds, while a voter is swamped, a proposer now skips to the size of the fifth try. That variation's longest wait became 5.8 s.
+
+That first bounded only the offers. Once other changes had redrawn the variations, number 8 failed, because one run and its stand-ins made a batch of 401. Such a batch now goes whole. All 12 then passed. So did 24 fresh variations, played only as far as the check of progress, with at most 8.1 s between blocks. They were not played without the change.
+
+The relays are still swamped for tens of seconds, largely by notices, hand-overs and stand-ins, and nothing holds back the first or the last. The small batch has 125 payments in this plan, and the simulator lets a check of up to 150 signatures pass the queue, so real cores may gain less. A liar that says it is swamped can make a third or fourth try small. The two `TestTheThirdTry…` tests cover the rule.
