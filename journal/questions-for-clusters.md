@@ -120,3 +120,5 @@ Both designs answer machines that their hosts stall, and act only among over 32 
 ## 13. Does half a second hold again, and through a reset?
 
 Question 12 has one calm run, and no reset with deputies or batches that are cut ahead. The rule for ceding has changed since. A rival rule for a sudden load can't be judged on one machine, where the simulator shows neither the problem nor a gain.
+
+**Answer.** No: on machines that were robbed more, a calm day took 0.88 and 0.97 s. A reset took 0.91 s. The rival rule gained nothing that shows. See [where the time goes](where-the-time-goes.md#the-same-on-machines-that-are-robbed-more).

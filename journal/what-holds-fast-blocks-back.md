@@ -61,9 +61,14 @@ The host took 28 to 51% of the machine's time during these runs, so they may say
 | The scenario `registration-flood` | It failed once and passed twice. |
 | `TestNoDebtOfTheLastReleasePaysAgain` | It ran out of its 90 s once. Alone it takes 28 s. |
 
+## Found by the last whole runs
+
+- **An owner's turns kept a dead run alive again.** Its first run was lost, so the others ended the second, whose nonces were ahead. The owner counted that one as confirmed, and each of its own turns took a little from it and renewed its life. It now ends a run of its own that has begun to enter, once a batch with room leaves the rest after the run's usual life. Seed 35 of `TestItsOwnersTurnsKeepNoLostRunAlive` showed it.
+- **Three scenarios of the replay revoked about 140 receipts.** The first guess was a lost last block, and was wrong. The load had learnt to notice a reset that no stream told it of, and so sent its 200 rivals while every holder was down. Such a rival wins by design. Before, it had sent none. It now sends them after the replay, so no scenario races rivals against a replay's pause; only the simulator does.
+- **A load's job could wait for ever,** if its transaction committed unseen, expired and came back by the replay. That was found by reading, and shown only by a unit test.
+
 ## Also left
 
-- A second reader found that five scenarios are played at a block a second, since they had failed at the default pace.
-- The audit has not run since the anchor's stale read was mended, and its last run failed.
+- Five scenarios are played at a block a second, since they had failed at the default pace. Each has since passed once at that pace, on three or four cores of its own.
+- Both floods of registrations overrun their epoch on a machine with several times more work than cores.
 - Five scripts of old bugs failed in their rigs or timed out, and four scripts of upgrades did not run.
-- Suspension for signing twice is the commit `a31ea897`. It is in the history and not in the code, and the audit has not judged it.

@@ -272,3 +272,20 @@ One run of `78f9338e` at 3,000 a second had both faults, at moments that were no
 |---|---|---|
 | Site `a`, with the anchor's leader, is cut off for about 22 s. | **2.19 s** in the worst 10 s | The anchor logged again after 1.1 s. One height took 1.7 s: two sites found its proposer silent only after 0.9 s, and the next proposer had 3,300 payments to check and send. While the site was gone, a payment took up to 1.3 s. Its return cost nothing that shows. |
 | Site `c` hears and is not heard for about 14 s. | 1.6 s at most, at the far site's client | It was not traced. |
+
+## The same on machines that are robbed more
+
+Half a second did not hold on the next cluster. There the host took 0.12 to 0.15 of a core from the median machine, and 0.6 or more from the worst tenth. The runs are in the order in which they were made, at 3,000 a second unless a row says otherwise.
+
+| Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Worst final wait, in s |
+|---|---|---|---|
+| `751e8203` | 310 / 450 | 420 / 560 | **0.88** |
+| The same again | 350 / 510 | 470 / 720 | **0.97** |
+| The same, through a reset of 87 blocks and 40,760 payments | 360 / 640 | 490 / 1,010 | 0.91 |
+| `78f9338e`, which took 0.50 s above | 360 / 500 | 490 / 630 | **0.73** |
+| `751e8203` with the [rival rule for a sudden load](busy-quick-blocks.md), from idle to 25,000 a second for 15 s | 1,380 / 3,610 | 1,500 / 3,730 | **3.94** |
+
+- **The machines explain the typical payment,** since the earlier build was no quicker on them. A block took 140 to 155 ms, and each kind of vote 60 or more. The last to commit had lost over half of their cores, and were mostly in a near site, so a quorum needed the far one.
+- **The tail may be the newer build's.** Its worst waits were 0.88 and 0.97 against 0.73, and [the rule for ceding](reading-deputies-and-early-cuts.md) had changed. Three runs can't tell. All three worst windows began in the load's first 5 s, when deputies are only starting.
+- **The reset cost no more than a calm start.** The new fork's first block came after 0.21 s, no receipt was revoked, and all four clients' checks of the ledger passed. The ledger was not checked in the other runs.
+- **The rival rule gains nothing that shows,** against 3.76 s on the better machines, so it stays out.
