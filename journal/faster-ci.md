@@ -63,3 +63,6 @@ The layout above failed on a machine that shares its host. Two scenarios starved
 The wrong guess was that idle priority makes work harmless. With every core busy, the host took 28 to 51% of the machine's time, and it takes that from a test with deadlines as from any other. So the work with no deadline now runs first and alone, then the tests with real timers, which use about half of the cores, and then the scenarios. A run is longer. Every step has a limit of its own, and the verdict repeats each failure's first lines.
 
 To find the tests that fail by chance, the suite was also run under a wrapper that stops each test's processes about once a second, for 20 to 250 ms and now and then for a second.
+It found one kind: the commands' tests had shortened the wait for a quorum's copies to 200 ms for all, though only those with no validators needed it.
+
+In the first run of this layout the work with no deadline took 21 minutes, and the tests with real timers 20. One of those never ended. It runs 150 callers and three members in one process, and shared the single thread of its package's bubbles. It was still reconnecting after 13 minutes there, and takes 13 to 16 s with several threads, so it now gets them. Why it does not recover on one starved thread was not traced; its callers retry at once.
