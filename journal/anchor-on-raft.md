@@ -102,3 +102,31 @@ A backup may itself end in entries that a restore lost, if an older backup was r
 ### Knowing a second history
 
 The anchor [exits](../docs/anchor.md#when-the-anchor-exits) when over a third of the stake shows other entries that its key signed. Nodes that are due a waiver don't count if a quorum answered the roll call that they missed, or once a block has become final without them. While the anchor signs alone, anyone's proof of a higher block is enough.
+
+### Elections, members and tokens
+
+When the leader dies, freezes or is cut off, the others elect a new leader. They wait 200 ms longer than its longest recent silences, which comes to between 0.3 and 0.7 s, and longer after a false alarm. Finality then resumes within four round trips between them. `kestrel_anchor_term` counts the elections.
+
+A leader whose disk or links become slow steps aside, and so does one to which most of the others can open no new connection. The lead also moves to a member that has been much nearer to a quorum of validators for 30 s, and that time doubles with each such move. No change of leader shortens an epoch or undoes a deadline.
+
+If the leader can't read a part of its log, the member asks the others for it. If nobody in touch has that part, the member skips it, and fills the gap once some member has it. `kestrel group status` warns of gaps and damaged files.
+
+If a majority stops at once, even for a plain restart, too few votes are left to admit the rest. The members then compare their logs, and form a new group on the best log. A majority waits 5 s for the missing members, and goes on without them. Before the new group signs, it holds a *[roll call](../docs/anchor-protocol.md#the-roll-call)*: it waits for a quorum of validators to hand back whatever it lacks.
+
+| Who took part | What is kept |
+|---|---|
+| A majority, and none with an old disk | All that the anchor ever acknowledged |
+| 3 of 3, or 4 of 5, and one with an old or empty disk | The same |
+| Too many with old or empty disks | What a restore keeps: every final block, and every registration that was `copied` |
+
+A single anchor takes `--anchor` as the URL at which the new members reach it. If that URL is wrong for them, put `anchor-1=URL` first in the list. The same form moves any member to another URL, provided that the member answers there.
+
+A change waits until a quorum of validators has saved the new list of members, since that is how a backup from before the change learns that it is not alone. The group refuses a removal that would leave it with no majority.
+
+The log marks each operator's token, so a replaced token stays revoked through any restore. A member that starts with a revoked token signs as usual, but says `token_revoked`, and accepts no token while it leads. The same holds for a member whose home was made with a different token, since only a change in a home that has already run counts as a replacement. In both cases, write the newest token to the home, and restart the member.
+
+**Old entries.** If the backup ends before the oldest entries that validators hold, they bridge the gap with [a summary](../docs/anchor-protocol.md#summaries). The stakes, the checkpoint, the escrow's books and the newest deposits' IDs are then whole, but the log has a gap:
+
+- Reads in the gap get `gone`, until a node or a member that still holds the entries refills it. So do look-ups of its registrations, and the list of its movements of the escrow.
+- If the gap held registrations, every key with no stake goes on from a higher nonce.
+- A node whose log ends before the gap's end skips to a summary. If the gap hides a reset from an earlier release, a node with unanchored blocks from before that reset must empty its `data/`, and its log says so.
