@@ -130,3 +130,30 @@ The log marks each operator's token, so a replaced token stays revoked through a
 - Reads in the gap get `gone`, until a node or a member that still holds the entries refills it. So do look-ups of its registrations, and the list of its movements of the escrow.
 - If the gap held registrations, every key with no stake goes on from a higher nonce.
 - A node whose log ends before the gap's end skips to a summary. If the gap hides a reset from an earlier release, a node with unanchored blocks from before that reset must empty its `data/`, and its log says so.
+
+### Deadlines, notices and the roll call
+
+| `expect-too-old` | `nodes`, `within` | If the protocol was switched, fail unless each node says `too_old` in time. Otherwise each must be ready. |
+| `crash-loop` | `nodes`, `every`, `for` | Kill and restart each, after random lives of up to `every`. |
+
+| Scenario | Worst final wait, in seconds | Target |
+|---|---|---|
+| `calm-day` | **0.78, 0.75, 0.72** | 0.5 |
+| `calm-day-all-lag`: every validator lags 4 s | 9.28, in one run with IFMA ¹ | None |
+| `bad-day-reset`: 2.4 million payments are rolled back | 2.46, 1.56, 1.64, on a busy machine with IFMA | 5 |
+| `bad-day-reset-short` | 1.08, 1.03, 1.03 | 1.5 |
+| `bad-day-anchor-leader`: killed, frozen, wiped, and with a hung disk | **1.66, 1.54,** 1.45 | 1.5 |
+| `bad-day-freezes` | **1.59,** 1.40, 1.38 | 1.5 |
+| `bad-day-site-lost` | **2.12, 1.82, 1.88** | 1.5 |
+| `bad-day-site-returns` | 1.26, 1.41, 1.27 | 1.5 |
+| `bad-day-rolling-reboot` | 2.39, 2.12, 2.88 | 5 |
+| `bad-day-power-cut` | **10.54, 10.65, 10.45** | 5 |
+| `followers-tree`: 200 followers, of which inner ones are killed across a reset | 1.15, 1.16, 1.16 ¹ | |
+
+¹ These are from an earlier build. [The journal](bad-days-in-turn.md) has the other rows for that build too.
+
+The two worst resets lie outside the 5 s. The cold third ran three times, on a machine without IFMA.
+
+| Case | Seconds | Target |
+| `reset-cold-third`: a third of the new stake starts empty, with two cores a node | 2.2 to 2.5 to commit, and **17.2 to 20.1** to final | 5 and 12 |
+| The same with 50 million accounts at 1 Gbit/s, [among three larger nodes with no lags](joins-that-scale.md#building-while-it-downloads) | 21.2 to 23.6 to commit, and **38.3**, 29.7 and 29.4 to final | 24 and 30 |

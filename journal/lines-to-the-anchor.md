@@ -45,3 +45,21 @@ That missed the plain reads of the log and the status, which had never needed th
 Validators tell each member their round trip to it. A member's remoteness is the trip within which a quorum reaches it, plus its trip to the farthest member. At the reference's distances that is 140, 210 and 240 ms, and half of the difference is the gain. The lead moves for 40 ms that have held for 30 s. That time doubles with each move, since a leader's own load can lengthen its trips.
 
 The trip to the nearest member was tried first on paper. It ranked the two best members within 10 ms of each other, though one of them leaves a whole site waiting for 70 ms more.
+
+## The calls that only nodes and commands make
+
+This is a validator's CPU for each payment that reaches it from a peer, in three runs on a shared machine. [The journal](the-ledger-lane.md) has the method.
+
+| Processor | Microseconds | Target |
+
+[Tuned](../bench/README.md) CometBFT v0.38.27 holds 6,000 a second with a p99 of 1.98 s. At 3,000 a second and a block a second its p99 is 1.72 s, and a validator uses 0.66 core and 1,080 MB, and sends 5.6 MB/s. Those runs had 150 machines of the reference's size, but on another day and in three sites, so they are not from the same setup.
+
+| Accounts | 4 million | 20 million | 200 million |
+| Snapshots written for a million payments by nonce, or twice that with [copies](../docs/storage.md) | 12 MB | 17 MB | 29 MB |
+| Opening the ledger from a warm disk | 0.2 s | 0.7 s | 6.7 s |
+
+A lone validator with 200 million accounts, killed at 100,000 payments a second, voted again after 7.7 and 9.8 s. It peaked at 15.5 GB in the second run, and at **17.7 GB** in the first, in which an earlier build was overloaded. A joiner with a loan and its lender each peaked at 14.6 GiB, [in one run](memory-at-the-peaks.md).
+
+| Case | Result | Method |
+|---|---|---|
+| 500 validators, each on one core, with a million wallets at 3,000 a second | A steady p99 of 1.64 s and a reset wait of 1.63 s; 0.13 core and 257 MB each | The reference network, before payments had owners: [journal](starting-a-large-set.md) |
