@@ -133,27 +133,35 @@ The log marks each operator's token, so a replaced token stays revoked through a
 
 ### Deadlines, notices and the roll call
 
-| `expect-too-old` | `nodes`, `within` | If the protocol was switched, fail unless each node says `too_old` in time. Otherwise each must be ready. |
-| `crash-loop` | `nodes`, `every`, `for` | Kill and restart each, after random lives of up to `every`. |
+If the proof's check has finished in time, the epoch lasts up to 15 s longer, until [the proof is logged](../docs/anchor-protocol.md#notices). That wait moves no later deadline, unless it takes over half an epoch, or a registration that was posted during it would get less than a whole epoch.
 
-| Scenario | Worst final wait, in seconds | Target |
-|---|---|---|
-| `calm-day` | **0.78, 0.75, 0.72** | 0.5 |
-| `calm-day-all-lag`: every validator lags 4 s | 9.28, in one run with IFMA ¹ | None |
-| `bad-day-reset`: 2.4 million payments are rolled back | 2.46, 1.56, 1.64, on a busy machine with IFMA | 5 |
-| `bad-day-reset-short` | 1.08, 1.03, 1.03 | 1.5 |
-| `bad-day-anchor-leader`: killed, frozen, wiped, and with a hung disk | **1.66, 1.54,** 1.45 | 1.5 |
-| `bad-day-freezes` | **1.59,** 1.40, 1.38 | 1.5 |
-| `bad-day-site-lost` | **2.12, 1.82, 1.88** | 1.5 |
-| `bad-day-site-returns` | 1.26, 1.41, 1.27 | 1.5 |
-| `bad-day-rolling-reboot` | 2.39, 2.12, 2.88 | 5 |
-| `bad-day-power-cut` | **10.54, 10.65, 10.45** | 5 |
-| `followers-tree`: 200 followers, of which inner ones are killed across a reset | 1.15, 1.16, 1.16 ¹ | |
+After an outage of any length, the anchor ends one epoch and starts a whole new epoch. If a registration is due, the anchor first leaves 15 s for a proof that has it, or an epoch if that is less. A new leader does the same, up to 30 s for all leaders and restarts together. No block that lacks the registration may be logged past the deadline, so one entry then covers all the proofs that lead to it.
 
-¹ These are from an earlier build. [The journal](bad-days-in-turn.md) has the other rows for that build too.
+The quorum is of the set after the checkpoint, or of the fork block's set. So over two-thirds of the stake must reach the anchor itself, and leavers must stay until they are [no longer needed](../docs/runbook.md#a-leaver-is-still-needed).
 
-The two worst resets lie outside the 5 s. The cold third ran three times, on a machine without IFMA.
+| The block | Its notice |
+|---|---|
+| Includes no new registration | The leader signs it at once, however many other notices are out. It logs the highest block that a quorum has saved, so a block takes one round among the members. |
+| Includes a registration, and so may change the set | The members agree on the notice first, and sign no later notice until the block is final. A roll call that finds this notice then knows which set to ask next. |
 
-| Case | Seconds | Target |
-| `reset-cold-third`: a third of the new stake starts empty, with two cores a node | 2.2 to 2.5 to commit, and **17.2 to 20.1** to final | 5 and 12 |
-| The same with 50 million accounts at 1 Gbit/s, [among three larger nodes with no lags](joins-that-scale.md#building-while-it-downloads) | 21.2 to 23.6 to commit, and **38.3**, 29.7 and 29.4 to final | 24 and 30 |
+**A saved commit stands in for the notice of a block that includes no new registration,** once protocol 8 is on. Validators acknowledge each commit unasked, so the leader shows such a notice only if 400 ms bring no quorum. A commit bears neither the anchor's time nor its word on the log, so it counts only within these limits:
+
+- No registration is due in this epoch. Otherwise a restore could log a block that came after the deadline.
+- The checkpoint is past the last reset and its carry.
+- The validator has the block's batches. It has also saved the log up to the last start, hand-over and step of the rules, and up to a checkpoint of the same set within 128 blocks.
+
+Blocks share an entry once they come faster than ten a second, which bounds [the log's growth](figures-before-fast-blocks.md#size-and-age). Only the leader remembers proofs that are not logged yet, so provers and validators tell a new leader again as soon as it is elected.
+- **A validator that holds more entries, or a later notice or commit, hands them back,** in pieces that fit its link and any proxy. A commit comes with the headers that lead to it, at most 128 past the checkpoint, and is then treated as a notice. None is taken while a registration is due.
+- **The anchor waits for over two-thirds of the stake.** A quorum saved the notice or the commit of each final block, and any two quorums share an honest validator, so no final block is missed. It listens for 3 s in any case, and for 3 s after the last entry came back unless all the stake has answered.
+
+The anchor needs a quorum of every set that may be signing: the set after its checkpoint, the set that a noticed block brings, and any set that a reset would have brought if a deadline has passed. Each member also keeps [the last reset](../docs/anchor.md#backups) outside its home, and the group waits for that reset's set if a restored log lacks it. So the anchor can wait for absent joiners. It also waits for any later final block that a node has shown it. [`--alone`](../docs/anchor.md#if-the-validators-are-gone) skips both the roll call and the wait for saved notices.
+
+The log may end in a reset that nobody in the roll call has read. If a validator then hands back a block's notice, the reset gives way, since that block may be final. The reset follows the block if it is still due. No commit makes the reset for a deadline give way.
+
+**A roll call silences every earlier group,** in case one still runs. Roll calls are numbered. A node saves the number of the last roll call that it answered, and names it in each poll. An anchor that sees a later number than its own counts nothing from that node until it has held another roll call. A node that has answered takes entries from its peers only if they reach that roll call's `token` entry or a later one. So no peer can hand the node a reset which the restore lost.
+
+**The anchor is careful about what it takes back,** since a node may hold a second history that the anchor once signed. It takes entries only once it has heard a quorum, and refuses a history that over a third of the stake has left. It [exits](../docs/anchor.md#when-the-anchor-exits) if over a third of the stake shows that its own log is a second history. A set that exists only in another restore's history has no say in that. Nor has a set that has yet to sign a final block, if a quorum answered the roll call at which the two histories part.
+
+A node may have been alone in holding the newest entries, and have missed the roll call. When it returns, the anchor gives it a *waiver*, and the node drops those entries and restarts by itself. The entries may even hold a reset, since no validator signs for a reset until a quorum has saved it. No node drops a final block. Nor does it drop entries that its blocks rest on, unless the anchor's own entries give the same registrations and fork block.
+
+Such a *latecomer* is judged by what the roll call decided, and not by what has been logged since, because a quorum may need it before anything can be logged. If its lost entries hold a proof, the anchor logs that block again as soon as it is shown, and then gives the waiver. Until then the latecomer still counts in a later roll call, to which it hands back its notice, its commit and its proof.

@@ -143,7 +143,7 @@ Every node keeps the blocks that an archive has yet to take, whatever its `stora
 After an outage an archive replays what it missed, however long that takes. It skips to a snapshot, which leaves a gap, only if it has taken all of its own node's final blocks and no linked peer serves the next block. Before it skips, it waits 2 minutes with a later snapshot on offer, or 5 s if a quorum says that it lacks the block.
 
 - An archive holds only payments that entered an anchored block. To get the receipt of a payment that expired or was replaced, post the payment again. One post settles up to 256 archived payments, or 8 such rivals.
-- It can't prove that a list is complete, and has no past balances. A [statement](../docs/wallets.md#a-statement) works balances out.
+- It can't prove that a list is complete, and has no past balances. A [statement](../docs/wallets.md#being-paid) works balances out.
 - Merging its index waits for free room of up to a quarter of the archive.
 - It slowly rereads all its files after each start, daily, and after a failed read. It fetches damaged rows again, and rebuilds a damaged index while it runs. Until then it [warns](../docs/runbook.md#reads-fail), and a call gets 500 if the damage could change its answer.
 - The file `contents` says what the other files hold, and is kept twice. If both copies are lost, restore `archive/`, or move it away to have it filled in again.

@@ -89,7 +89,7 @@ A voter may know of orphans that the proposers can't get, so it can't refuse for
 
 **No restore of the anchor can lose a fork that an honest validator has signed for.** The quorum that saved the reset in step 3 shares an honest validator with any [roll call](../docs/anchor-protocol.md#the-roll-call) of that set, and that validator hands the reset back. A status names the reset by its entry's hash, since a lost reset and a later reset can open forks of the same number. A node names a reset only once its log is [fresh](../docs/starting.md#signing-and-start-up), so a restart can't make it go back on its answer to a roll call.
 
-**Clients hear of a reset only once that quorum has saved it,** or once the node gets a block of the new fork. So a ready node's fork never falls. Until then its status, events and list of resets stay on the old fork, and [answers that the reset would change](../docs/api.md#during-a-reset) wait. A node that starts with such a reset in its log is not ready meanwhile, since it has skipped the discarded blocks.
+**Clients hear of a reset only once that quorum has saved it,** or once the node gets a block of the new fork. So a ready node's fork never falls. Until then its status, events and list of resets stay on the old fork, and [answers that the reset would change](../docs/api.md#receipts) wait. A node that starts with such a reset in its log is not ready meanwhile, since it has skipped the discarded blocks.
 
 **A voter never gives up an orphan that it holds and knows a certificate for.** It prevotes nil on a fresh batch that would part from that orphan. Only a hostile old set can displace the orphan, with higher certificates. Voters may then have different targets, so each takes any certified carry that extends or outranks its own target. Each also reports its target, which the others fetch in turns, and at every other height the proposer offers the highest target that it holds.
 

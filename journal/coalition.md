@@ -73,7 +73,7 @@ A follower that has links to less than a quorum never becomes ready, since only 
 
 The manual leaves these out.
 
-- The new set is the fork block's, and a quorum of it reaches the anchor, which takes proofs. A validator that starts at the reset waits out its lag behind the anchor twice, unless a peer relays the log sooner. At 4 s that leaves no time within the 10 s for a [hostile turn](#hostile-turns).
+- The new set is the fork block's, and a quorum of it reaches the anchor, which takes proofs. A validator that starts at the reset waits out its lag behind the anchor twice, unless a peer relays the log sooner. At 4 s that leaves no time within the 10 s for a [hostile turn](../docs/promises.md#hostile-turns).
 - A validator that the quorum needs, and that reboots or loses a disk after the reset, costs [one more reset](../docs/starting.md#a-new-fork-for-lost-records), which comes by itself in seconds. Liars that the quorum also needs can stretch that wait by voting nil: past the 10 s among ten validators, and to 53 s in a large set.
 
 A *hostile turn* is a round whose proposer is faulty. No hostile turn delays the fork block. The next block comes within 2 s of the quorum seeing the fork block, plus up to 3.1 s for each hostile turn that the draw puts first. It can therefore miss the 10 s of promise 5 after three hostile turns in a row. That is one reset in 27 with a third of the stake hostile, and one in 125 with a fifth. A turn that gets a hidden batch of over 25,000 payments locked can cost a few seconds more.

@@ -60,8 +60,11 @@ For a third of the stake that starts empty, set `COLD=1`, send the load only to 
 To play `rate-600k` on 50 machines, set `TESTNET='--max-batch 1048576'`, and give the load `--rate 600000 --orders 50 --drill 10 --hold-at 50s`. Each node then writes about 115 MB a second, and sends and receives about 450 Mbit.
 
 `go run ./bench/callers` plays 150 validators' calls at three real members of the anchor, with no chain behind them. It prints the wait from a commit to `final`, each member's cores, and the elections. Its flags add faults, stalls and starved cores.
-XX`excused`: When the test withheld proofs, a quorum of validators or a majority of the anchor. A node counts as down throughout a `crash-loop`. For the two figures above, a wait that outlasts such an outage starts again at its end. The wait before the outage counts if it was longer. |
-XX`final_receipts`: How many sampled receipts were `verified`. `behind` is how much later those wallets heard `final` from one node than the clients did from the first of three. |
-XX`growth`: In a load of 10 minutes or more, how far the worst node's peaks of memory and disk in the last third lay above its peaks in the middle third. The disk is the whole volume. `kestrel check --max-growth` limits it. |
+
+`excused`: When the test withheld proofs, a quorum of validators or a majority of the anchor. A node counts as down throughout a `crash-loop`. For the two figures above, a wait that outlasts such an outage starts again at its end. The wait before the outage counts if it was longer.
+
+`final_receipts`: How many sampled receipts were `verified`. `behind` is how much later those wallets heard `final` from one node than the clients did from the first of three.
+
+`growth`: In a load of 10 minutes or more, how far the worst node's peaks of memory and disk in the last third lay above its peaks in the middle third. The disk is the whole volume. `kestrel check --max-growth` limits it.
 
 The report's `unchecked` list names what the evidence could not show. The anchor's signatures, expiry times and the fee account's balance are never checked. Batches that nodes have pruned are rebuilt from `load.rec.chain`, and used only if their payments have the IDs that a node listed.

@@ -48,18 +48,12 @@ The trip to the nearest member was tried first on paper. It ranked the two best 
 
 ## The calls that only nodes and commands make
 
-This is a validator's CPU for each payment that reaches it from a peer, in three runs on a shared machine. [The journal](the-ledger-lane.md) has the method.
-
-| Processor | Microseconds | Target |
-
-[Tuned](../bench/README.md) CometBFT v0.38.27 holds 6,000 a second with a p99 of 1.98 s. At 3,000 a second and a block a second its p99 is 1.72 s, and a validator uses 0.66 core and 1,080 MB, and sends 5.6 MB/s. Those runs had 150 machines of the reference's size, but on another day and in three sites, so they are not from the same setup.
-
-| Accounts | 4 million | 20 million | 200 million |
-| Snapshots written for a million payments by nonce, or twice that with [copies](../docs/storage.md) | 12 MB | 17 MB | 29 MB |
-| Opening the ledger from a warm disk | 0.2 s | 0.7 s | 6.7 s |
-
-A lone validator with 200 million accounts, killed at 100,000 payments a second, voted again after 7.7 and 9.8 s. It peaked at 15.5 GB in the second run, and at **17.7 GB** in the first, in which an earlier build was overloaded. A joiner with a loan and its lender each peaked at 14.6 GiB, [in one run](memory-at-the-peaks.md).
-
-| Case | Result | Method |
-|---|---|---|
-| 500 validators, each on one core, with a million wallets at 3,000 a second | A steady p99 of 1.64 s and a reset wait of 1.63 s; 0.13 core and 257 MB each | The reference network, before payments had owners: [journal](starting-a-large-set.md) |
+| Call | Answer |
+|---|---|
+| `GET /v1/status` | For people: the `epoch`, the required `fork`, the `checkpoint`, counts of `registrations`, `next_deadline`, and any `waiting`, `stalled`, `damage` or `token_revoked`. `handovers` lead from `first_key` to `key`. `group` has the `leader`, and the `name`, `url` and `role` of each of the `members`, with `damaged` or `lost_before` if its log is not whole, `clock_ahead_ms` if its clock is over 10 s off, `certificate_ends` if it serves TLS, and the codes of any [`warnings`](../docs/runbook.md#a-member-of-the-anchor-warns). `former` names the last few that were removed. `heard_ms` is the age of the oldest word that `group` has of a member in touch. |
+| `GET /v1/log?from=0&limit=2048&wait=0s` | `{"entries"}`. `wait` holds the reply for up to a minute. With `after=HASH`, the `prev` expected next, a log that differs is refused. `summarized` is the length of the newest summary, and a `bridge` leads there if that is past `from`. `lost_before` is the end of a gap. `summary=LEN` adds any longer `summary`. |
+| `GET /v1/candidates` † | A validator's token will do. The coming set and the first key outside it: `{"key", "stake", "seated", "up", "able"}` for each, by the polls of the last 7 s. One that is [suspended](../docs/suspension.md) has the cause as `suspended`, and `suspended_since`. A vote in a proof counts as long, or for three blocks, and `vote_lapses_ms` says what is left of that. |
+| `GET /v1/challenge` | `{"challenge"}` in base64, for a signed call |
+| `POST /v1/requests`, `POST /v1/acknowledgements`, `POST /v1/log` | Nodes ask for a start, an echo or a renewal, give their final supply, have a revoked API key or double signing logged, say that they have saved a commit or a notice, and hand back what a restore has lost. |
+| `POST /v1/line?reader=KEY` | A line, which each member answers itself. Both bodies are runs of frames: a length in four bytes, and then CBOR. The node sends `{"holding", "wants_entries", "ping", "trip"}` at least every 2 s, and the member `{"signs", "leads", "led", "reign", "entries", "pong"}` at least every 400 ms. A poll with `lined=1` holds new proofs back for a second. |
+| `POST /v1/members/list` | While no member is ready, nodes show each the newest list of members. A backup from before that list takes it, if it has run for 5 s and never heard a majority of its own. It signs by that list only once the validators have handed its entry back, and drops it if its own group answers first. |

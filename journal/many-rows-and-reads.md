@@ -60,18 +60,3 @@ The wrong guess was that the payroll waited for the wallet's CPU. Taking 5 s of 
 - A payroll that waits only for `committed` proves each row alone, as does a wallet that rebuilds its book from history.
 - A payroll looks up each payee that has no checksum, and every payee if the chain has an opening fee. The runs above had `--as-read` and no such fee.
 - `ProvenAccount` asks the anchor for new terms on each call, so the anchor bounds the reads of wallets that use it.
-
-## Checking many rows under one proof
-
-One proof can cover the rows of a page that share a batch. Ask for one row's proof, and name the rising `index` of up to 500 other rows:
-
-```
-GET /v1/payments/{id}/proof?headers=8&rows=4,5,9
-{"payment": {…}, "inclusion": {…}, "rows": {"results": "120", "siblings": […]}, "batches": […], "anchored": {…}}
-```
-
-1. Check the first payment's proof as usual.
-2. Check that each index is above the one before, and below the `count` of the first of `batches`.
-3. Hash each row's payment to its ID, and the ID and its result to a leaf. `results` has a digit for each row: 0 if it failed, 1 if it paid, and 2 if it paid the opening fee too.
-4. Go up the tree, by as many levels as it takes to halve `count` to 1, rounding up. On each level, join the hashes that you have from left to right, and take the next of `siblings` wherever you lack a neighbour.
-5. Check that the last hash is the batch's `receipts_root`, with no sibling left over. Each row is then as firm as the first payment.

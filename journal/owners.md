@@ -122,7 +122,7 @@ The chain turns busy when batches grow large or nearly full. It also turns busy 
 
 ### Credit, failures and relays
 
-5. **The proposer lists runs by their hashes,** in a few messages called *parts*, ahead of its proposal. It lists the runs that a quorum has checked, and a few very new runs. Every node executes the parts as they come, skips what may not enter, and so arrives at the same batch. The proposal then needs only the batch's header.
+**The proposer lists runs by their hashes,** in a few messages called *parts*, ahead of its proposal. It lists the runs that a quorum has checked, and a few very new runs. Every node executes the parts as they come, skips what may not enter, and so arrives at the same batch. The proposal then needs only the batch's header.
 
 If no proposer has taken a payment in 2 s, it goes to its owner too. The chain turns busy when batches grow large or nearly full, and quiet again after a few seconds of small batches.
 

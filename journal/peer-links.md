@@ -64,7 +64,7 @@ The manual leaves these out, since only a reader of the code needs them.
 
 An empty message is a ping. The frames of a long message show that its sender is present, and may be [answering](../docs/starting.md#one-way-to-transfer). A link is dropped if it is silent for 5 s (30 s in a large set), or sends anything malformed.
 
-A message is a CBOR map with text keys; hashes, keys and signatures are byte strings. It may hold 321 bytes for each entry of the largest batch that the rules have allowed, which is [at least 20,004](../docs/replay.md#arrears-and-instalments), and 4 MiB more. It may have 262,144 values, and 8,192 in one list. It is lost if the link's queue is full, or if it is an offer of payments that has missed its turn. A node pulls again whatever it still needs.
+A message is a CBOR map with text keys; hashes, keys and signatures are byte strings. It may hold 321 bytes for each entry of the largest batch that the rules have allowed, which is [at least 20,004](replay.md#the-finer-rules), and 4 MiB more. It may have 262,144 values, and 8,192 in one list. It is lost if the link's queue is full, or if it is an offer of payments that has missed its turn. A node pulls again whatever it still needs.
 
 A message has a *subject*, *news*, or both. News may ride along with any subject, and is read first. Its keys are `status`, `votes`, `unheard`, `summary`, `entries`, `anchor_notice` and `handovers`. An honest node sends one subject at most, or a `run` with its `post`. Each subject has a type in [`internal/peer/wire`](../internal/peer/wire/subject.go), and [`message.go`](../internal/peer/wire/message.go) explains every key.
 

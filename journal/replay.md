@@ -113,7 +113,9 @@ A replay's batch charges the fees under which its orphans were made, and pays th
 An entry pays the opening fee that it had paid even if a deposit has since opened the account, since the fee account may have spent that fee. That needs a payee that is no exit, has never sent a payment, and got its account after a *census* of the last three hours. So an orphan can't charge for opening an old account.
 
 A census is an instalment that only has the ledger note how many accounts it has. On a chain that has ever had an opening fee, or has enacted one, it must come before a new fork's first deposit or change of rules, until the orphans expire. Before that only a payment can open an account, and it pays the fee itself.
-### The allowance XX It is 12 s, and what the carry has left of [its own](../docs/protocol.md#when-the-carry-cant-finish). Each batch of the pause uses its time, up to 2.5 s, or 1 s while the chain's time stands still, and each higher orphan that is named uses 1 s. Each entry that pays earns 50 µs back, so a holder that supplies 20,000 a second needs none.
+### The pause's allowance
+
+It is 12 s, and what the carry has left of [its own](../docs/protocol.md#when-the-carry-cant-finish). Each batch of the pause uses its time, up to 2.5 s, or 1 s while the chain's time stands still, and each higher orphan that is named uses 1 s. Each entry that pays earns 50 µs back, so a holder that supplies 20,000 a second needs none.
 
 The allowance bounds [a hostile old set](../docs/promises.md#a-hostile-old-set), which can certify orphans without end. Once it is spent, a higher orphan starts no pause, and is named at most every ten batches. The entries that are then still owed fail only if they are not covered, since that set could otherwise fail any pending payment.
 

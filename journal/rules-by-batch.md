@@ -48,11 +48,11 @@ The ledger's rules go by batch, and not by height, because a reset can carry man
 
 The batch holds the new rules, so a node can replay its stored batches without the anchor's log. But a node stores such a batch only if its own copy of the log has enacted that very change. So a hostile old set can't get a change of its own carried through a reset.
 
-A carried batch keeps the rules that it was made under, and a carried change stays made. If a reset discards the change for good, the new fork makes it again first. A revoked payment [pays the fee that it had paid](../docs/replay.md#fees).
+A carried batch keeps the rules that it was made under, and a carried change stays made. If a reset discards the change for good, the new fork makes it again first. A revoked payment [pays the fee that it had paid](replay.md#fees).
 
 A smaller `order_table` raises the table's floor with the next batch that has orders. A larger table never lowers the floor.
 
-Changes of [the ledger's rules](../docs/fees.md) begin in the sequence of their dates, so an urgent one overtakes a distant one. One that is held up past its date holds back those after it.
+Changes of [the ledger's rules](../docs/rules.md#the-rules) begin in the sequence of their dates, so an urgent one overtakes a distant one. One that is held up past its date holds back those after it.
 
 Each step is [an entry in the anchor's log](../docs/ledger-bytes.md#a-change-of-rules), so the rules follow from the log alone, whichever fork survives. An approval is good for one proposal, at one place in one chain's log, so nobody can use it after a withdrawal.
 

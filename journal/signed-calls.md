@@ -22,11 +22,3 @@ HMAC hashes a key of over 64 bytes, and the last release's members tell one anot
 Deposits, registrations and removals share a challenge, since they must go side by side, and have IDs or nonces. Every other call spends it, for its own subject.
 
 **What is left.** A relay can deliver a call up to a minute after its caller gave up, unless a later call has spent the challenge. It can try guesses of a weak token against a signature. Tokens that Kestrel makes are too long for that.
-
-## The form of a signed call
-
-| Miss | Bottleneck | Tried |
-|---|---|---|
-| 0.5 s on a calm day, among 150 | A block takes 0.21 s, and a payment waits for one before its own. The slowest 1% are in blocks whose proposer had lost its cores to the host. The distances alone need 0.38 s. | [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) |
-| 1 s at 25,000 a second | A batch is executed only after its cut, and the next is cut only after its commit. A transaction also costs 1.5 to 2 times a plain order. An earlier build with quick blocks committed only 27,000 of 100,000 a second, half of them transactions. | The same |
-| 1.5 s through a lost site, and through most half-failures | Not traced. Among 150 the anchor logged nothing for 1.1 s, but one client heard nothing for 3 s. The site's return cost 2.0 to 2.4 s. | [The run](where-the-time-goes.md#through-a-fault) |

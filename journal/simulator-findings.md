@@ -93,7 +93,7 @@ Each reset starts a healed quorum's clocks again. With the anchor's overdue chec
 | `-group` | One, three or five real members of the anchor. A minority suffers every kind of fault, and in half of the seeds all lose power, with one old disk or with no disks. | The members sign one history, keep their deadlines, and lose no acknowledged registration or final block. A minority's fault brings no roll call, and every member votes again by itself. |
 | `-rules` | `-group`, and operators who [change the rules](../docs/rules.md) | Only a quorum enacts a change, it begins once, no restore then loses it, and all nodes agree on the rules. |
 | `-outages` | `-group`, and outages of up to three-fifths of the validators that last long enough for [suspensions and rescues](../docs/suspension.md) | No validator that polls and can vote is suspended, and every honest one comes back by itself. |
-| `-closing` | `-money` and `-transactions` with [forced withdrawals](../docs/forcing.md), and then the chain dies. The anchor is restored at some steps of [the closing](../docs/closing.md), and replaced keys try to claim. | A forced withdrawal is its controller's, pays once and yields to a reset. The chain closes no sooner than `close_after`, nothing is final after that, and the payouts add up to the escrow. |
+| `-closing` | `-money` and `-transactions` with [forced withdrawals](../docs/closing.md#forcing-a-withdrawal), and then the chain dies. The anchor is restored at some steps of [the closing](../docs/closing.md), and replaced keys try to claim. | A forced withdrawal is its controller's, pays once and yields to a reset. The chain closes no sooner than `close_after`, nothing is final after that, and the payouts add up to the escrow. |
 | `-money` | `-group`, and [the escrow](../docs/escrow.md), with repeated deposits, old proofs and forged movements | The books balance after every batch, nothing moves twice or leaves before it is final, and no restore loses a confirmed movement. |
 
 - Byzantine nodes, wild clocks and lost disks together hold under a third of each set. Some seeds let lost disks take that up to two-thirds; the chain may then halt until a reset, and must stay safe. [A hostile old set](../docs/promises.md#a-hostile-old-set) has directed tests only.

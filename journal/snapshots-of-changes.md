@@ -74,7 +74,7 @@ A node writes a new base only if it has room, and the ledger or its changes have
 | Path | Holds | Size |
 |---|---|---|
 | `data/books/batches-*` | Every checked batch of any fork | 162 bytes a payment, and about 800 for a transaction with one transfer |
-| `data/books/snapshot-*`, `head-*` | Every account, [the table of orders](../docs/orders.md) and [the lasting records](../docs/transactions.md#what-lasting-records-cost) at an anchored block; at a later batch | 48 bytes an account, 16 an order, 33 a lasting one, and their changes |
+| `data/books/snapshot-*`, `head-*` | Every account, [the table of orders](../docs/orders.md) and [the lasting records](../docs/storage.md#memory) at an anchored block; at a later batch | 48 bytes an account, 16 an order, 33 a lasting one, and their changes |
 | `data/books/copy-*` | A second copy of the snapshots, while there is room | The same again |
 | `data/books/*.fetched.tmp` | A snapshot that is being fetched, from which a restart goes on | Up to one snapshot |
 | `data/books/spans-*`, or `archive/orders/` in an archive | [The orders that the table has forgotten](../docs/orders.md#proofs), for proofs | 16 bytes an order. An archive keeps up to 17 GB with the default table. |

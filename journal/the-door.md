@@ -82,15 +82,6 @@ An account's committed balance and nonce fall back until the new fork restores t
 
 ### Plain orders
 
-| `outcome` | Meaning | What a wallet does |
-|---|---|---|
-| `paid` | A payment for the order paid. | It checks `proof`, and that the terms in it are its own. |
-| `failed`, `voided` | A payment for it could not be covered, or a void took its place. | It checks `proof`, or `table` if that came. |
-| `stopped` | A stop ended its series first. | It checks `table`. Until the stop is final, only the stop's own `proof` comes. |
-| `barred` | It is dated no later than its key's conversion. | It [compares the key's nonce payments](../docs/orders.md#converting-a-key), and renews the order. |
-| `open`, with `lapsed` | No payment signed from `since` can enter any more. | It renews the order from `table`, and posts that with the same `since`. |
-| `open` | The wait timed out, or the node gave the payment up. | It posts the payment again, to any node. |
-
 Until `final` is true, a reset can make the order `open` again while the cluster re-includes it. A conversion or a stop ends only the payments that were signed from before it, so the post of a later one finds the order `open`. A node that has pruned the deciding payment sends only `table`, so ask an archive for the payee and the amount. A node answers 410 if neither its history nor its table reaches back to `since`.
 
 `order_floor` in `/v1/status` is the table's floor at the newest block, so a reset can lower it. For older orders, page through `/v1/accounts/{address}/payments?sent=true&status=final`. The account's proof counts its payments, so a wallet can tell that it has seen them all.
@@ -111,7 +102,6 @@ A node is *cut off* when the others may be committing without it. A validator co
 | Headers | 100 fields besides `Host`, and 16 KiB. Past about 20 KiB the answer is a bare 431. |
 | Addresses in a watchlist; in all of them | 1,048,576; four times that |
 | Events kept for resuming | 65,536, which last about an hour at ten blocks a second |
-| Time to send a request; to read an answer; idle | 15 s; 30 s; 2 min |
 | Time to acknowledge what the node has sent, on Linux | 30 s. This ends the event stream of a client that has vanished. |
 | Calls a second, for each core of a validator | 6,000 proofs of balances; 5,000 for status, receipts and accounts; 3,000 posts; 3,000 proofs of payments; 2,000 for blocks and batches; 1,000 for orders, pages, nonces, batches' `/headers` and `/body`, and the rest |
 

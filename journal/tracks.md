@@ -115,7 +115,7 @@ The manual leaves these out, since only a reader of the code needs them.
 
 - **Each node chooses its own collectors.** It measures the round trip to every validator. For each of sixteen *tracks* it asks the near validator that ranks highest on that track, and tells the others that it is *spared* the track. A node that nobody near outranks takes the track straight, and so becomes the collector.
 - **A vote goes on two tracks,** to those that are not spared them. Among four sites that is eight messages. A collector checks the votes, and sends a quorum on at once. The remaining votes and the signed statuses follow in one bundle.
-- **A batch is cut into [shards](../docs/payments.md#relays), one for each of up to sixteen tracks.** Any half of them rebuild it, so no one collector is waited for.
+- **A batch is cut into [shards](owners.md#credit-failures-and-relays), one for each of up to sixteen tracks.** Any half of them rebuild it, so no one collector is waited for.
 - **Among more than 96 validators, a small [run](../docs/payments.md#on-a-busy-chain) goes on two tracks too,** signed by its owner, and collectors send many on together. A run of over 4 KiB goes straight, as hand-overs and offers do, since its bytes would cost a collector more than its packets save.
 - **Receivers check every signature,** so nothing rests on a collector's word. A node that gets two values of one voter keeps them as evidence.
 
