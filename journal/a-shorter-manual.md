@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manual had grown to 103,000 words, by `wc -w` of the README, the changelog and `docs/`. A review found that its guides were easy to follow, and that its reference pages listed exceptions which only the code could explain. Seven words had two or three meanings, and a payer met about 150 terms in the glossary.
+The manual had grown to 103,000 words, by `wc -w` of the README, the changelog and `docs/`. A review found that its guides were easy to follow, and that its reference pages listed exceptions which only the code could explain. Seven words had two or three meanings, and the glossary had over a hundred entries.
 
 ## What was chosen
 
@@ -22,5 +22,5 @@ The bytes, hashes and proofs stayed nearly whole, since a wallet or a checker of
 ## What is weaker
 
 - The audit checks some rules that the manual no longer states. Its list cites the page of the subject, and the rule is in that subject's entry here.
-- Flags and fields still use eleven words in another sense than the manual does. The glossary lists them, since renaming them would break scripts.
+- Flags and fields still use some words in another sense than the manual does. The glossary lists them, since renaming them would break scripts.
 - The anchor has no OpenAPI file, so the calls that only nodes make are described only in [lines-to-the-anchor](lines-to-the-anchor.md#the-calls-that-only-nodes-and-commands-make).
