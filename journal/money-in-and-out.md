@@ -47,7 +47,7 @@ On 4 cores of a shared machine, the change showed no gain. The replay ended 68 a
 
 The manual leaves these out, since only a reader of the code needs them.
 
-The first row needs [protocol 7](../docs/upgrading.md), since a member could otherwise go back to a release that heeds no refusal. Until then such a deposit gets `not_ready` with its cause, and may yet be credited.
+A lasting refusal of a deposit needs protocol 7, since a member could otherwise go back to a release that heeds no refusal. Until then such a deposit gets `not_ready` with its cause, and may yet be credited.
 
 An ID is up to 100 ASCII characters with no space, and is public. **Either use IDs that rise, or give each deposit the date of its transfer with `--placed`.** Never give the date of the call. The anchor keeps every ID in its log, but a gap leaves it only the last half a million credits and 65,536 refusals from before. After a gap that hid more, it refuses an unknown ID that is dated before the gap's end, or that ranks no higher than a forgotten deposit: by date, then by the ID's length, and then by its spelling.
 
