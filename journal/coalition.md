@@ -82,7 +82,7 @@ After that, a block with payments comes within 10 s, plus 2.5 s for each hostile
 
 These are the shortest gaps. An idle chain has a tenth as many turns, and hostile turns that stall make fewer too.
 
-In a large set, liars can have up to twice their share of the first turns, as [deputies](../docs/consensus.md#deputies), while every block takes under 0.8 s. So a streak of slow turns can begin with two more than the draw gave them, which makes it up to four times as likely. A streak of quick turns that leave payments out is more common too, but a delay of any given length is less likely that way than by slow turns. No deputy has a turn in the 12 heights after a reset, or brings a batch in a replay's pause.
+In a large set, liars can have more than their share of the first turns, as [deputies](../docs/consensus.md#deputies), while every block takes under 0.8 s. A streak of slow turns can so begin with two more than the draw gave them, and the table holds for the rest of it. The table does not hold for quick turns that leave payments out. Liars that say they are the quickest get about twice their share of those, and no bound is proved against liars that also disturb the honest validators' timing. No deputy has a turn in the 12 heights after a reset, or brings a batch in a replay's pause.
 
 Each registration brings a new draw. With *n* draws to choose among, a coalition with the share *p* adds about log *n* / log (1/*p*) turns to one streak, [once in 16 blocks](../docs/protocol.md#registrations), or [twice](../docs/consensus.md#who-proposes) if the epoch is under 128 s.
 
