@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code as it was then, so the [manual](../README.md#documents) has the last word. The reviews and hunts were done by models that had not written the code under review.
+Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code as it was then, so the [manual](../README.md#the-manual) has the last word. The reviews and hunts were done by models that had not written the code under review.
 
 [bugs/](bugs) has a file for each bug that testers showed after `bc27dc4`: its cause, fix, cost and test. [alternatives/](alternatives) keeps the options that lost, each as a patch that names its base commit.
 
@@ -231,6 +231,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [book-of-orders](book-of-orders.md): a wallet that guessed from nonces whether an order had paid. Replaced by orders in the ledger.
 - [typescript-book](typescript-book.md): the same in a browser.
 - [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
+- [figures-before-fast-blocks](figures-before-fast-blocks.md): the manual's figures with a block a second, among them the highest rates and the largest ledgers.
 - [figures-of-bc27dc4](figures-of-bc27dc4.md): the manual's figures from before quick finality.
 - [earlier-figures](earlier-figures.md): the manual's figures from before owners.
 - [cost-of-the-group-and-orders](cost-of-the-group-and-orders.md): `bench-reset` before and after both, in turn.
@@ -258,6 +259,8 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [what-a-wallet-cannot-tell](what-a-wallet-cannot-tell.md): what a wallet can't tell.
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.
 - [closing-audit](closing-audit.md): the checks after the last fixes.
+- [limits-of-the-design](limits-of-the-design.md): why each limit in the known issues stays.
+- [a-shorter-manual](a-shorter-manual.md): what left the manual, and where it went.
 - [contradictions](contradictions.md): where two documents disagreed, and whether any promise got weaker.
 - [trying-the-fixes-of-protocol-8](trying-the-fixes-of-protocol-8.md): signers, damaged files and the other fixes, tried on real processes by a tester who wrote none of them.
 - [second-readings](second-readings.md): tests that a second reader found weaker.

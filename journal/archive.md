@@ -129,3 +129,21 @@ Old and new ran alternately, three times each, at 10 million payments by nonce o
 | The p99 of 100 cold ones | 7, 7, 13 | 11, 44, 44 |
 
 A search now unpacks a page in each file, and reads no more pages than before. The worse p99 was not traced. For a wallet's history it went both ways.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+An archive fills in older blocks from its peers, from their archives, and from the nodes in `sources`. It checks them against the anchor's signature, so a source need not be trusted. A follower links only to its neighbours in [the tree](../docs/followers.md), so name any other archive in `sources`. Only those nodes can supply a proof of over 128 blocks that the anchor has lost, and only while none of them is failing.
+
+Until it has every block, [`Kestrel-Covers`](../docs/api.md#what-an-answer-covers) and an account's pages start after the newest gap. To list payments from before a gap, give a `cursor` or an `until` from there. Such a list gets 410 at the gap.
+
+Every node keeps the blocks that an archive has yet to take, whatever its `storage.retain`, and also while that archive is down. It keeps up to 500,000 blocks and 250 million payments, which is about 45 GB, and only while three margins and two whole snapshots stay free beyond its own needs. Past that it forgets the archive, as it does one that you retire. Any peer can claim to be an archive, and so use that much spare room, but never room that the node needs. A new archive counts from when it has caught up with that node's oldest block.
+
+After an outage an archive replays what it missed, however long that takes. It skips to a snapshot, which leaves a gap, only if it has taken all of its own node's final blocks and no linked peer serves the next block. Before it skips, it waits 2 minutes with a later snapshot on offer, or 5 s if a quorum says that it lacks the block.
+
+- An archive holds only payments that entered an anchored block. To get the receipt of a payment that expired or was replaced, post the payment again. One post settles up to 256 archived payments, or 8 such rivals.
+- It can't prove that a list is complete, and has no past balances. A [statement](../docs/wallets.md#being-paid) works balances out.
+- Merging its index waits for free room of up to a quarter of the archive.
+- It slowly rereads all its files after each start, daily, and after a failed read. It fetches damaged rows again, and rebuilds a damaged index while it runs. Until then it [warns](../docs/runbook.md#reads-fail), and a call gets 500 if the damage could change its answer.
+- The file `contents` says what the other files hold, and is kept twice. If both copies are lost, restore `archive/`, or move it away to have it filled in again.

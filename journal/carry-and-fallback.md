@@ -81,3 +81,18 @@ A voter may know of orphans that the proposers can't get, so it can't refuse for
 - It gives way after refusing 20 batches with no owed payment included between them, or six batches if that third of the stake is not with it.
 - All voters also count, from the prevotes, the batches that fail because less than a third refused them. After six such batches, a voter refuses only while over a third of the stake is at work on the fallback and has not prevoted for the batch. So an old set can't use up one voter's refusals after another's. Payments that only drip in clear this count only out of the carry's allowance.
 - While no owed payment is ready, each committed batch takes two off the count, so liars can't wear a voter down over many turns.
+
+### Reports, targets and dates
+
+- **Reports.** Each node tells every peer of its best prevote quorum and best commit from the old fork. Certificates from a set that the checkpoint had already replaced are ignored, since those keys have nothing to lose.
+- **Carry.** The target is the highest certificate that extends the tip; the batch's number and hash break a tie. Proposers move the tip toward the target at once, as far as a quorum holds the orphans. Orphans from before the last fork wait for the reports, since that fork may have parted from them.
+
+**No restore of the anchor can lose a fork that an honest validator has signed for.** The quorum that saved the reset in step 3 shares an honest validator with any [roll call](../docs/anchor-protocol.md#the-roll-call) of that set, and that validator hands the reset back. A status names the reset by its entry's hash, since a lost reset and a later reset can open forks of the same number. A node names a reset only once its log is [fresh](../docs/starting.md#signing-and-start-up), so a restart can't make it go back on its answer to a roll call.
+
+**Clients hear of a reset only once that quorum has saved it,** or once the node gets a block of the new fork. So a ready node's fork never falls. Until then its status, events and list of resets stay on the old fork, and [answers that the reset would change](../docs/api.md#receipts) wait. A node that starts with such a reset in its log is not ready meanwhile, since it has skipped the discarded blocks.
+
+**A voter never gives up an orphan that it holds and knows a certificate for.** It prevotes nil on a fresh batch that would part from that orphan. Only a hostile old set can displace the orphan, with higher certificates. Voters may then have different targets, so each takes any certified carry that extends or outranks its own target. Each also reports its target, which the others fetch in turns, and at every other height the proposer offers the highest target that it holds.
+
+This time passes only while the new fork commits, so a partition can't use it up. Nor can a node's own slow check of an orphan that proves good. The last wait runs at all voters at once, and the time that can be given back has a cap. That *allowance* is what bounds [a hostile old set](../docs/promises.md#a-hostile-old-set).
+
+A voter passes over an orphan that is dated over 20 s ahead, since a hostile old set could otherwise move the chain's time on for good. Clocks may have fallen back since the orphan was made, so each node saves its time with every block, and reports the latest. A voter accepts a date that is borne out by its own saved time, by a time that over a third of the new set reports, or by the reset's time. It doubts no date from an old set that shares two-thirds of its stake with the new set.

@@ -68,3 +68,22 @@ With the new rounds and the start-up guard, no sweep showed the skew, the hidden
 The changes to fetching were measured only together with others' work: stalls went from 8 in 1,500 seeds to none in 4,000. My first guess for seed 1001 was the verdict on a batch that is being pulled, and changing that alone left it failing at the same millisecond.
 
 A follower that has links to less than a quorum never becomes ready, since only validators can send envelopes. It failed 238 of 1,500 seeds before the generator gave followers their links back, and that is now a stated limit.
+
+## The finer bounds on hostile turns
+
+The manual leaves these out.
+
+- The new set is the fork block's, and a quorum of it reaches the anchor, which takes proofs. A validator that starts at the reset waits out its lag behind the anchor twice, unless a peer relays the log sooner. At 4 s that leaves no time within the 10 s for a [hostile turn](../docs/promises.md#hostile-turns).
+- A validator that the quorum needs, and that reboots or loses a disk after the reset, costs [one more reset](../docs/starting.md#a-new-fork-for-lost-records), which comes by itself in seconds. Liars that the quorum also needs can stretch that wait by voting nil: past the 10 s among ten validators, and to 53 s in a large set.
+
+A *hostile turn* is a round whose proposer is faulty. No hostile turn delays the fork block. The next block comes within 2 s of the quorum seeing the fork block, plus up to 3.1 s for each hostile turn that the draw puts first. It can therefore miss the 10 s of promise 5 after three hostile turns in a row. That is one reset in 27 with a third of the stake hostile, and one in 125 with a fifth. A turn that gets a hidden batch of over 25,000 payments locked can cost a few seconds more.
+
+After that, a block with payments comes within 10 s, plus 2.5 s for each hostile turn meanwhile. At round trips of 300 ms a turn can take 3.1 s, and the 10 s cover the difference for 13 turns in a row. These figures are for a `block_interval` of a second or less.
+
+These are the shortest gaps. An idle chain has a tenth as many turns, and hostile turns that stall make fewer too.
+
+In a large set, liars can have more than their share of the first turns, as [deputies](../docs/consensus.md#deputies), while every block takes under 0.8 s. A streak of slow turns can so begin with two more than the draw gave them, and the table holds for the rest of it. The table does not hold for quick turns that leave payments out. Liars that say they are the quickest get about twice their share of those, and no bound is proved against liars that also disturb the honest validators' timing. No deputy has a turn in the 12 heights after a reset, or brings a batch in a replay's pause.
+
+Each registration brings a new draw. With *n* draws to choose among, a coalition with the share *p* adds about log *n* / log (1/*p*) turns to one streak, [once in 16 blocks](../docs/protocol.md#registrations), or [twice](../docs/consensus.md#who-proposes) if the epoch is under 128 s.
+
+While joiners have only a loan, as few as one honest validator may hold the orphans, and nothing past the fork block becomes final. If no holder supplies them for 53 s while a quorum is present, a [renewal](../docs/starting.md#a-new-fork-for-lost-records) brings a reset, which revokes the receipts since the checkpoint unless a holder is back. So does a download that has taken 95 s from holders with a third of the stake or less, since those may all be liars.

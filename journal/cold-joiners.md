@@ -175,3 +175,23 @@ On 150 machines, with one run each:
 | Replaying, with all 75 cold | 2.6 million | 16.4 s | 21.3 s |
 
 On one faster machine with eight nodes, a wholly cold set replayed 10.4 million in 21.4 s, for a reset wait of 22.4 s. There `reset-cold-third`, which borrows at 2.4 million, gave 1.83 s.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+1. Nodes that have verified and stored the orphans *vouch* for their tip.
+2. Once over a third of the new set's stake vouches for one tip, the joiner fetches that state, and checks it against the batch's ledger root. It refuses a state that is implausibly large beside the anchored ledger. With fewer vouchers, or if it has a ledger and lacks few orphans, it replays the orphans instead.
+3. The joiner votes on the carry, and checks every fresh batch on the borrowed state. It answers no client.
+4. A block after the carry has ended, or if the carry stalls, the joiner fetches the orphans and verifies them in full, giving way to votes at first. It starts from a snapshot, which lenders send as edits to the loan, or else from the opening balances. Then it answers clients, and signs that it has *custody* of the orphans.
+5. The anchor takes a carry only with a quorum's custody. The fork block anchors without it.
+
+**Why it is safe.** One voucher is honest, so the borrowed root is true. And nothing that lasts rests on the loan: a node keeps, serves, announces, vouches for and signs custody of only what it has verified itself. So as many honest nodes hold an anchored batch as ever, and a hostile third that lends a false state can't get it anchored.
+
+**Why it makes progress.** A connected quorum of honest validators includes a voucher, who can supply the orphans. These rules cover the other cases:
+
+- Until the chain has taken the loan's tip, and again after each reset, the loan counts only while over a third of the stake vouches for it.
+- If a quorum is present for 53 s and no orphan comes, the validators that lack the carry ask for [a renewal](../docs/starting.md#a-new-fork-for-lost-records). That reset goes on without the orphans. So does one that they ask for after 95 s of downloading from holders with a third of the stake or less.
+- A node that lacks the ledger takes any block that has a prevote quorum. The first such quorum has checked the block, so a lock need not wait for a replay.
+- While any validator lacks the ledger, an idle block follows each failed batch, whatever the others claim to hold.
+- A joiner that loses power borrows again, or replays.

@@ -31,3 +31,29 @@ The record of resets and evidence stopped a start if it was damaged, and nobody 
 The simulator used to empty the disk of any node that stopped on a damaged file, which hid all of this. Such a stop is now a violation, unless the node needs a damaged batch at once and so starts afresh. The first 1,300 random seeds passed under that rule, with 420 damaged files among them.
 
 Two checks on real processes also passed. One took a node from `3a79a525` to this build, back and forward again, and then deleted its batches and its `data/chain/`. The node showed its first block and receipt after each step. The other was the script `seams/bad-block-is-never-fetched`.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+| What happened | The node |
+|---|---|
+| A log ends early, as after a power cut | goes back to its last whole record, and fetches the rest |
+| A file of blocks, of the anchor's log or of `data/history/` is damaged or missing | mends it from the file of the same name that ends in `.copy` |
+| A running node finds a damaged batch | takes it from its archive or a peer, and writes it again in its place. It also takes a snapshot past that batch, so that no start needs it. If a final batch stays damaged, the node goes on, and reads of that batch fail. |
+| It needs that batch at once, as to execute it, or an unanchored one stays damaged for 15 s | starts afresh without exiting |
+| A start finds that batches or blocks after its snapshot are damaged or missing | catches up as if it had never had them |
+| A start finds such a hole before its snapshot | votes and serves at once, with a history that starts after the hole. It fetches what is missing, and then starts afresh without exiting, rebuilds its index, and shows its whole history. |
+| A snapshot is damaged or missing | starts from an older snapshot or from the copies. Otherwise it keeps its batches and the damaged files, and fetches a snapshot that leads at least as far. It asks a peer to take one if need be. |
+| An index is damaged or missing | rebuilds it. For `data/index/` it starts afresh without exiting. |
+| `data/books/settled` is damaged | deletes it, and no longer offers the revoked payments behind it |
+| A write or sync fails, unless the file is one that may be left unwritten | stops. After an I/O error, reboot first: Linux may go on showing bytes that it failed to save. |
+| A whole file is another chain's, has another file's name, or has a later format | won't start until you move it away |
+| `genesis.toml` was edited | won't start until you put the original back |
+
+Some things can't be fetched:
+
+- **A batch that no peer has.** History then starts after it. If no snapshot has passed it, the ledger can't be rebuilt, so give a lone validator a follower.
+- **Blocks that both copies have lost, and that no peer has.** A validator that is a quorum by itself goes on from the anchor's checkpoint, and its history starts there.
+- **Entries of the anchor's log that both copies have lost.** The node may go on from the anchor's summary, and its history then starts there.
+- **Past resets and evidence that both copies have lost.** The node keeps the file as `incidents.damaged`, and begins a new one.

@@ -54,3 +54,14 @@ The 237 measured blocks were sorted by whether their proposer would have ceded. 
 One run on the reference cluster at 3,000 a second had deputies alone, in `64d14045`. The worst final wait at its four clients was 0.54 to 0.59 s, where earlier runs had 0.9 to 1.6, and the typical one 0.36. No block needed a second round. **These machines were robbed less than the earlier ones:** the worst tenth lost 0.2 core and not 0.7, and no build without deputies ran on them. So that run does not show how much of the gain is theirs. The sorted blocks above do.
 
 With [batches that are cut ahead](cutting-ahead.md), the slowest payments were those whose proof was late. In a tenth of the blocks it reached the anchor over 43 ms after the median commit, about when a quorum's word does, and at worst after 96. All three provers cede in about as many blocks, so one that does not now joins them then. Drawing provers only from the quicker half would have doubled the liars' share of them, and a withheld proof takes no word back. That step has not been measured.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+A proposer must not be able to redraw the turns at will, so heights are grouped in stretches of 16. Once a block has included registrations, later registrations don't change a height's first four turns until the next stretch, except that a leaver's turn goes to another validator.
+
+Every payment waits for a proposer that is far from the others, or whose machine stalls. So among more than 32 validators, once protocol 8 is on, the slower half of the stake *cedes* its first turns. Each validator says in its status how long its turns take, by its round trip to a quorum and the time that its votes wait to be signed. One that half of the stake beats cedes a range of coming heights, and the others offer to serve in theirs. A ceded turn goes to the first *deputy* that serves, of eight that are drawn by stake. A validator that has offered to serve at a height cedes nothing there. Later rounds keep their proposers.
+
+- **Only a validator's own word moves its turn.** It gives that word at least 12 heights ahead, so all agree, and no hop is lost. A liar that tells two stories spoils only a turn that it could have had, and the word of a validator that has been silent for 3 s is forgotten.
+- **The word holds only while blocks are quick,** since liars can say that they are the quickest. A height that lasts 0.8 s takes it back from the height after next, and so does a replay. A new fork and an idle chain have no deputies.

@@ -53,3 +53,21 @@ The manual leaves these out, since only a reader of the code needs them.
 ### Writes that do not fit
 
 A snapshot, saved head or index file that does not fit is left unwritten. But a node that is behind deletes batches to make room for a fetched snapshot, if the snapshot shows them settled and its archive has passed them.
+
+### The steps, by margins
+
+A node gives things up in steps as its disk fills. It always keeps room for the next snapshot, which is about a quarter of a whole snapshot. Beyond that, it counts in *margins* of 512 MiB, or an eighth of a smaller disk.
+
+| The free room beyond the next snapshot is under | The node |
+|---|---|
+| Two margins | Deletes its oldest history, whatever it is set to retain, unless its archive lacks that history. It takes snapshots early, and merges their files, to free more. |
+| One and a half margins | Stops its archive. |
+| One margin, plus the size of the unanchored payments | Answers new payments with 429, and goes on voting. |
+| A quarter of a margin | Stores and proposes no more batches, and falls behind. |
+| An eighth of a margin | Stops voting and taking blocks, eight blocks past its final block. |
+
+Each step ends by itself when a proof lands or space is freed. Once all is final, a node takes payments again if it has 80 bytes of disk for each account and 48 for each order, beside two margins and its copy of the anchor's log. A ledger of under half a million accounts may need 120 for each.
+
+A node with no history left to delete keeps only its newest snapshot, so a joiner on a slow link needs a peer that has room.
+
+A snapshot, saved head or index file that does not fit is left unwritten. If any other write finds no room, as when another program fills the disk, the node starts afresh without exiting, and waits for room.

@@ -83,7 +83,7 @@ Each row is a file in `scenarios/` or `bench/scenarios/`. For the first two, oth
 | `overload-any-order`: twice the limit for 60 s | 98% of the limit; normal again 70 s later | 90%; 90 s |
 | `overload-new-accounts` | Overtaken by ones up to **7.0 s** younger | 5 s |
 
-![Payment wait across a reset in bench-100k](../docs/reset-wait.svg)
+![Payment wait across a reset in bench-100k](reset-wait.svg)
 
 ## Since `bc27dc4`
 

@@ -61,3 +61,9 @@ With four cores to itself, one run of each gave 1.37 and 0.91 s. A validator use
 
 - **Committing the entry beside the notice** would hide the last Raft round. But a new leader could never withdraw that entry, so an absent quorum could block a reset.
 - **Syncing the published log later** would save one sync, about 0.5 ms here. A block now takes two at a member, down from three.
+
+## Provers and pushes today
+
+**Three validators prove each block as it commits.** These *provers* are drawn by stake, and a quicker one joins them if all three [cede their turns](../docs/consensus.md#deputies). Each sends the anchor all the unanchored blocks whose batches it has on disk. A prover that is gone or lacks the batches passes its turn on. If all three fail, the next block's proofs cover this block too. If no block follows, new provers are drawn about every second. While fast blocks pile up, the turns come up to a second apart, since each proof is then longer.
+
+Pushes don't go from all nodes to all. Each node asks four peers to push to it: the peer that last brought an entry first, the two that claim the least lag behind the anchor, and one drawn by stake. So one prompt node is enough for the whole set. Entries and notices carry the anchor's signature, so a peer that lies can cost only time. If every node lags, or `anchor.relay` is off, a block waits out the lag, or twice the lag if it needs a notice.

@@ -45,3 +45,15 @@ That missed the plain reads of the log and the status, which had never needed th
 Validators tell each member their round trip to it. A member's remoteness is the trip within which a quorum reaches it, plus its trip to the farthest member. At the reference's distances that is 140, 210 and 240 ms, and half of the difference is the gain. The lead moves for 40 ms that have held for 30 s. That time doubles with each move, since a leader's own load can lengthen its trips.
 
 The trip to the nearest member was tried first on paper. It ranked the two best members within 10 ms of each other, though one of them leaves a whole site waiting for 70 ms more.
+
+## The calls that only nodes and commands make
+
+| Call | Answer |
+|---|---|
+| `GET /v1/status` | For people: the `epoch`, the required `fork`, the `checkpoint`, counts of `registrations`, `next_deadline`, and any `waiting`, `stalled`, `damage` or `token_revoked`. `handovers` lead from `first_key` to `key`. `group` has the `leader`, and the `name`, `url` and `role` of each of the `members`, with `damaged` or `lost_before` if its log is not whole, `clock_ahead_ms` if its clock is over 10 s off, `certificate_ends` if it serves TLS, and the codes of any [`warnings`](../docs/runbook.md#a-member-of-the-anchor-warns). `former` names the last few that were removed. `heard_ms` is the age of the oldest word that `group` has of a member in touch. |
+| `GET /v1/log?from=0&limit=2048&wait=0s` | `{"entries"}`. `wait` holds the reply for up to a minute. With `after=HASH`, the `prev` expected next, a log that differs is refused. `summarized` is the length of the newest summary, and a `bridge` leads there if that is past `from`. `lost_before` is the end of a gap. `summary=LEN` adds any longer `summary`. |
+| `GET /v1/candidates` † | A validator's token will do. The coming set and the first key outside it: `{"key", "stake", "seated", "up", "able"}` for each, by the polls of the last 7 s. One that is [suspended](../docs/suspension.md) has the cause as `suspended`, and `suspended_since`. A vote in a proof counts as long, or for three blocks, and `vote_lapses_ms` says what is left of that. |
+| `GET /v1/challenge` | `{"challenge"}` in base64, for a signed call |
+| `POST /v1/requests`, `POST /v1/acknowledgements`, `POST /v1/log` | Nodes ask for a start, an echo or a renewal, give their final supply, have a revoked API key or double signing logged, say that they have saved a commit or a notice, and hand back what a restore has lost. |
+| `POST /v1/line?reader=KEY` | A line, which each member answers itself. Both bodies are runs of frames: a length in four bytes, and then CBOR. The node sends `{"holding", "wants_entries", "ping", "trip"}` at least every 2 s, and the member `{"signs", "leads", "led", "reign", "entries", "pong"}` at least every 400 ms. A poll with `lined=1` holds new proofs back for a second. |
+| `POST /v1/members/list` | While no member is ready, nodes show each the newest list of members. A backup from before that list takes it, if it has run for 5 s and never heard a majority of its own. It signs by that list only once the validators have handed its entry back, and drops it if its own group answers first. |

@@ -42,3 +42,15 @@ With customers at the escrow and epochs of 5 s, a fallback of 2.7 million took 9
 That change was first taken out again. With it, honest proposers put movements first after a reset even without the rule that demands it, so the test of that rule could no longer fail. `TestNoProposerPassesTheDepositsThatAResetDiscarded` now has a hostile proposer, and fails without the rule. Only proposers changed, and voters of the earlier build accept any confirmed movement, so the two builds can run side by side.
 
 On 4 cores of a shared machine, the change showed no gain. The replay ended 68 and 89 s after the holders' return with it, and 71 and 59 s without. Seven nodes on so few cores may hide one, so the gain rests on the single runs above.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+A lasting refusal of a deposit needs protocol 7, since a member could otherwise go back to a release that heeds no refusal. Until then such a deposit gets `not_ready` with its cause, and may yet be credited.
+
+An ID is up to 100 ASCII characters with no space, and is public. **Either use IDs that rise, or give each deposit the date of its transfer with `--placed`.** Never give the date of the call. The anchor keeps every ID in its log, but a gap leaves it only the last half a million credits and 65,536 refusals from before. After a gap that hid more, it refuses an unknown ID that is dated before the gap's end, or that ranks no higher than a forgotten deposit: by date, then by the ID's length, and then by its spelling.
+
+It normally commits with the next block, though a new one gives way to [the replay](../docs/replay.md). Once it has been confirmed for a whole epoch, validators vote for no batch of payments until it is in. The deposits from before a reset go first on the new fork, so a payment that had spent one does not fail for want of it. An earlier payment of that sender's which had failed [fails again](../docs/replay.md#how-an-entry-ends).
+
+The anchor takes no movement while it runs with [`--alone`](../docs/anchor.md#if-the-validators-are-gone), and answers `overloaded` while thousands of movements have yet to become final.

@@ -70,3 +70,37 @@ That was first at least 4,096 records. In `scenarios/orders-full-table.toml`, wh
 - The ledger's and the store's random tests compare roots with a plain model that shares no code with them, through branches, undoing, snapshots, loans, restarts and full disks. The audit computes the same roots a third time, from the manual.
 - The Go and TypeScript verifiers of `10d83d2` were run on `chain/testdata/orders.json`. Both accept the proof of a converted account, and those of a paid order, a failed one and a nonce payment. Neither accepts a converted account as proof that a paid order expired. They reject the table's proofs, which they don't know. They do accept a second stop as the rival of the first, since the two share a nonce. That needs a payer who makes two payments with one key enter, and a verifier that knows orders refuses it. The released command line also showed a balance, a receipt and a history from a running chain with orders.
 - `scenarios/orders.toml` and `scenarios/orders-full-table.toml` take mixed loads through a carry, a fallback and a full table. `audit/run` passed with seed 1, on the default table, and with seed 3, on a table of 40.
+
+## The finer rules
+
+The manual leaves these rules of plain orders out, since the supplied wallets sign transactions.
+
+A payment for an order may enter a batch only if all of this holds:
+
+1. Its since is above the floor, and the batch's time lies between its since and its expiry.
+2. Its order key has no record at or after its since.
+3. Its series has no stop at or after its since.
+4. Its sender has made no nonce payment, or has made a conversion with an earlier since.
+
+Times are whole seconds. A payment holds only its expiry, and its since is always 20 minutes earlier. That interval can never change, because it would move the since of payments that are already signed.
+- **A stop alone does not show that a row is unpaid,** because a stop may have any since from its series' date on. The table's proof shows it.
+- **An order that has no date, or is older than the table, is looked up in history.** An account's nonce counts all of its payments, and no payment can enter twice. So a wallet that has proved as many distinct payments as an anchored account counts has seen them all. It may then use the time of that account's batch as its since.
+
+A single order's key has 69 bits of hash, so two orders of one payer can't be told apart if those bits and their terms are all equal. A row's key has 20 bits for its series and 49 for the row. So about one pair of series in a million shares its bits, and a stop of one also ends the other's open rows, if they are dated no later. Voids and stops carry 64 more bits in their reference.
+
+A conversion names the account's next nonce, and enters only at that nonce. So it overtakes no payment that its signer knew of, even after a reset. It bars the orders that are dated up to its own since. A nonce payment may have paid a barred order, so the supplied wallets refuse it.
+
+A conversion, or a first order, also waits for its key's [revoked payments](../docs/replay.md#how-an-entry-ends). If two nodes say that those wait for nonces which nothing holds, the Go wallet and `kestrel wallet` void those nonces, for one fee each. The revoked payments then pay, so the key must [migrate](../docs/guides/migrating.md).
+
+**A converted key takes no more nonce payments,** so programs that know no orders can't pay from it. They can still verify its balance and the payments that it made. Its account's `nonce` is 2⁵², plus 2⁵¹ if it had made nonce payments, plus the number of all its payments.
+
+| Claim | Shown by |
+|---|---|
+| The order is paid | The payment's place in a batch, and its terms |
+| The order is cancelled | A void's record, or a stop's with no earlier record of the row |
+| The order is open | No record since its date |
+| This payment has not paid, and never can | No record since its since, and an expiry or a floor that has passed it. Or another payment's record. |
+
+A node also keeps at least half a table of spans below the floor, so that it can prove that an order which the floor has passed did not pay. Those are in memory, and a restart loses them.
+
+Older spans are on disk, for as long as the node keeps the batches that made them. An archive keeps them longer. A proof reads them only if it is [asked to](../docs/api.md#many-orders). It takes about 3 KB for each span since the order's date, which is 12 MB a day at 3,000 orders a second, and a node keeps at most 16,384 spans. A node has none from before the last snapshot that it fetched from a peer, so after a 410 a wallet asks another.

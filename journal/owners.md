@@ -119,3 +119,31 @@ A payer can waste an owner's credit by emptying its account, or by stopping its 
 Each proposer is offered all that still waits, so a slow link drops old offers rather than let them pile up. If no proposer has taken a payment in 2 s, it goes to its owner too, and so do its sender's other payments until it has committed.
 
 The chain turns busy when batches grow large or nearly full. It also turns busy when a reset must wait long for reports, so that all nodes check the backlog meanwhile. It turns quiet again after a few seconds of small batches.
+
+### Credit, failures and relays
+
+**The proposer lists runs by their hashes,** in a few messages called *parts*, ahead of its proposal. It lists the runs that a quorum has checked, and a few very new runs. Every node executes the parts as they come, skips what may not enter, and so arrives at the same batch. The proposal then needs only the batch's header.
+
+If no proposer has taken a payment in 2 s, it goes to its owner too. The chain turns busy when batches grow large or nearly full, and quiet again after a few seconds of small batches.
+
+- **Credit** bounds what every node must check. An owner may have its stake's share of one batch in runs, and the owners that use all of their share divide a second batch among them. Where `max_batch` is under 4,096, they keep to about 2 s of blocks together. Credit returns when a payment enters a batch, and only slowly if it never does, so junk and copies earn nothing.
+- **Pace** bounds what owners must hold. Between two blocks, a node hands over as many payments as the last block took from it, plus some room to grow. Payments that can pay soonest go first, with some room kept for the oldest.
+- **Respites** bound what waits for a node's cores. A node whose checks wait over 0.5 s says that it is *swamped*. It then sends, relays and is sent only small offers. While payments queue for blocks, others also keep its hand-overs back, for up to 2 s at a time.
+
+| Trouble | What happens |
+|---|---|
+| An owner is [silent or slow](../docs/consensus.md#silent-and-slow-validators). | Its payments go to their next owners at once. |
+| An owner has fallen behind, or lost its links. | Its payments go to their next owners after 2 s. |
+| An owner is hostile, or has lost a payment. | Once payments that came 2 s later have committed, the payment goes to the next owner, and after the fourth owner to the proposers. In overload the 2 s grow with the usual wait. |
+| A run is lost. | The run ends once much younger runs have committed, and its owner spreads what is left of it again. |
+| A quorum needs validators that could not take a run, such as joiners. | The owner sends the run to each as soon as it can. |
+| A voter lacks a run that a part lists. | The voter asks others, and in the end pulls the whole batch. If over a third of the stake lacks the run, the proposer sends it through relays. |
+| A round fails. | The next proposer lists only runs that a quorum has checked, and none of the failed proposer's. If that round fails too, the third proposer sends a small batch whole. |
+| A peer sends a forged payment. | Its payments are ignored for a minute. |
+
+A message that would take one link too long is cut into Reed-Solomon *shards*, of which any half rebuild the whole. Each shard goes to a *relay*, a validator that passes it on to all. Shards are dealt by stake, so that many cheap seats can't withhold half. Relays double the bytes and add a hop, so they carry only large parts and batches, and the runs of an owner that is far busier than the rest.
+
+In [a large set](../docs/consensus.md#large-sets), a batch or a part of up to 512 KiB goes on tracks instead. Each site then gets its own shards, which saves a second crossing between sites. Above that size the copies would take the proposer longer than the crossing does.
+
+- One sender's nonce payments all cross one owner, so that owner's credit limits their rate. It is the owner's share of one batch, and at most 16 times that from the second batch.
+- An owner risks only a quarter of its credit on payments that expire within a few seconds, and on the payments behind them. Past that, a sender's later payments wait until the earlier have committed.

@@ -50,3 +50,39 @@ Queue priority alone would leave a vote behind a batch that had begun: 40 ms for
 At 30,000 payments a second a link carries about 64 KB once a second. Linux shrinks an idle connection's window towards ten packets, so such a burst could take three flights: 280 ms more on a 140 ms round trip. The switch for this is a sysctl, not a socket option. But `tcp_slow_start_after_idle_check` skips algorithms that do their own pacing, as BBR does, and a process may choose its algorithm. So `peers.congestion` defaults to `bbr`.
 
 This rests on the kernel's source and is **not measured**: the development machine's kernel could not add delay. BBR spreads a burst out, so CUBIC with `tcp_slow_start_after_idle=0` may be quicker still.
+
+## Streams, and the compact form
+
+The manual leaves these out, since only a reader of the code needs them.
+
+| Stream, by falling priority | Carries |
+|---|---|
+| 0 | Votes and other small messages |
+| 4 | The batch being voted on |
+| 5 | Runs, hand-overs and offers |
+| 1 | Catching up. It also gets one write in eight ahead of streams 4 and 5. |
+
+An empty message is a ping. The frames of a long message show that its sender is present, and may be [answering](../docs/starting.md#one-way-to-transfer). A link is dropped if it is silent for 5 s (30 s in a large set), or sends anything malformed.
+
+A message is a CBOR map with text keys; hashes, keys and signatures are byte strings. It may hold 321 bytes for each entry of the largest batch that the rules have allowed, which is [at least 20,004](replay.md#the-finer-rules), and 4 MiB more. It may have 262,144 values, and 8,192 in one list. It is lost if the link's queue is full, or if it is an offer of payments that has missed its turn. A node pulls again whatever it still needs.
+
+A message has a *subject*, *news*, or both. News may ride along with any subject, and is read first. Its keys are `status`, `votes`, `unheard`, `summary`, `entries`, `anchor_notice` and `handovers`. An honest node sends one subject at most, or a `run` with its `post`. Each subject has a type in [`internal/peer/wire`](../internal/peer/wire/subject.go), and [`message.go`](../internal/peer/wire/message.go) explains every key.
+
+Between nodes a payment takes 75 to 90 bytes. A list of them is their number, and then for each these varints and its signature (64):
+
+```
+3 × sender + result | payee | amount | nonce | expiry less the one before, signed | reference
+```
+
+A sender or payee is its account's index plus one, or else 0 and then its address (32). Only an anchored account goes by its index, because no reset can change that.
+
+Wherever a node counts payments, a transaction counts as its *room*: the greatest of its weight, its entries, and its bytes in units of 160. That is 3 for one transfer, and at most 1,200. A batch takes a transaction while it has used less than `max_batch`, so its last may pass that.
+
+| In | A transaction is |
+|---|---|
+| `handed`, `payments` and `posts`, which list payments of 160 bytes | 72 zero bytes, the nonce of a lead whose number is the length, the bytes, and zeros up to a multiple of 160 |
+| The compact form of a run or a part, whose leading number is then the room | The varint 1, the length as a varint, and the bytes |
+| `batch` and `pushed` | [Its entries](../docs/transactions.md#in-a-batch) in `body`, and its length as a varint and its bytes in `attached` |
+| A batch's shards, and `/v1/batches/{id}/body?attached=true` | The same, with `attached` straight after the body |
+
+Each lead holds the SHA-256 of its transaction's bytes. A batch whose `attached` is anything else is a wrong copy, which is fetched again, and says nothing of the batch. No node holds or sends a transaction until it has read that protocol 8 is on.

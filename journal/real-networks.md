@@ -57,3 +57,38 @@ The manual leaves these out, since only a reader of the code needs them.
 ### Kept connections
 
 A caller whose kept connection stays silent drops all its idle connections. Calls use HTTP/1.1, because over HTTP/2 they would all share the dead connection.
+
+### Failing over between the anchor's members
+
+Any member takes any call, so one URL works too, but only while that member is up. A node or Go program moves to the leader if the leader answers at a listed URL, which saves a hop. Otherwise a caller stays with the member that last answered.
+
+| The member | The caller |
+|---|---|
+| refuses the connection, or its gateway answers for it | asks the next at once |
+| knows no leader | asks the others too, and repeats the call for a few seconds, which outlasts an election |
+| is frozen or cut off | notices within a second, and asks another. The first answer wins. |
+
+The anchor holds some answers on purpose, so a late answer does not show that a member has failed. While a call waits, the caller asks the member's `/healthz` twice a second, and moves on only if another member answers that sooner. **A proxy before a member must let `/healthz` through.** The TypeScript client makes no call that is held, so it simply asks the next member after a quarter of its patience.
+
+A Go caller with fewer URLs than the group has members may be behind a balancer, where a probe would reach another member than its call did. So it sends a copy of a call that has had no answer for half a second, and up to two more at growing intervals. The first answer wins. Calls that need a token are not copied.
+
+Once protocol 8 is on, each node with stake also keeps a *line* to each listed URL. That is one call whose request and answer both stay open. The node sends its acknowledgements up the leader's line, and gets new entries down the nearest member's. A new leader makes itself known on every line, so the node's calls go there at once.
+
+A gateway that buffers requests or answers lets no line through. The node then polls for entries and posts each acknowledgement, which doubles the leader's work, and makes blocks final later.
+
+Every call is safe to repeat at another member. The anchor refuses a second copy of a registration or a removal, so `register` and `remove` then find the first copy in the log, and report that.
+
+A look-up may take as long as the system's resolver allows, and it does not count against the time for connecting. If the nameservers are slow or down, a program uses the name's last addresses. If a name has several addresses, a dead one costs a quarter of a second.
+
+The TypeScript client leaves all this to its platform. Its patience grows up to fourfold while no node, or no member, answers. Raise `patienceMs` if names are slower than that, or if only some of them are slow.
+
+A gateway may answer in a server's place. An answer that lacks the fields of the real answer counts as a failed call, and no command draws a conclusion from it. One gateway may serve many nodes or members, each under a path of its own, and callers then treat each apart.
+
+| The gateway | The caller |
+|---|---|
+| answers 413 | halves its posts to that node until they fit, and remembers the size. Nodes do the same with proofs and with entries that they hand back. A payroll's step of 1,000 rows can't shrink, so allow bodies of 150 KB. |
+| hangs up on a large post | halves that post too, but remembers nothing, since a node that dies looks the same |
+| answers 429 | waits for `Retry-After`, up to 30 s. A Go program also spaces its calls to that server, sends the refused one again, and speeds up as the refusals stop. |
+| answers 503 to some calls | A Go program spaces its calls likewise, since nginx limits rates with 503 by default. |
+
+The TypeScript client posts one payment at a time, except in a payroll, whose posts it shortens after a failure. A browser can read a gateway's 429 only if it has `Access-Control-Allow-Origin`, and its `Retry-After` only if that header is exposed. Otherwise the page sees a failed request: it tries again after a pause that grows to a second.

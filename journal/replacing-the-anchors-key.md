@@ -45,3 +45,24 @@ The manual leaves these out, since only a reader of the code needs them.
 ### How long a node waits for the members
 
 An empty node, or a command, waits up to a second for all the members to answer. Any other node waits only for half of them.
+
+### What nodes and wallets do, and what a thief can show
+
+A node asks every member in its `anchor.url` for key hand-overs, at its start and from then on. It also hears of them from its peers, unless `anchor.relay` is off. Any valid hand-over retires the key that signed it, and the node passes over a member that still signs by that key. If members show different successors, the node takes the successor that most of them show, and none in a tie.
+
+A node whose log ends under a retired key stops answering clients, and warns `key_retired`. If the new key signs for another history, and gives no waiver for entries that a restore lost, the node moves what is in `data/` into a folder `retired-DATE` there, and catches up afresh. It does the same in `archive/`, unless the new key confirms its last final block. A false history may begin with true blocks, so delete those folders only once an archive has those. The signing record stays, so a validator that voted in the false history may have to sit out.
+
+Both wallet libraries follow each hand-over from the genesis file, by the anchor's terms. They ask before their first final proof, and again once that answer is a minute old, and believe no final proof until the new answer has come. They ask their nodes too, and two nodes' word is enough while the anchor is down. They accept nothing more of a key that any node shows to be retired. If nodes show different successors, most must agree with the anchor.
+
+| To | The thief can show |
+|---|---|
+| A node, archive, member or wallet that has the hand-over | Nothing |
+| An anchor that holds a roll call before the hand-over | False entries, which it takes for ones that it lost. |
+| A member that has heard no majority since its start | A false list of members, until it hears its own group. It passes that list to no member that hears a group. If the list lets it hold a roll call by itself, the row above applies. |
+| A new or returning node that reaches the anchor | False entries, but only as its peer, and only until the anchor's first answer. The node then starts afresh. If they held a false hand-over, it never becomes ready, and you must empty its `data/`. |
+| A restore from before the hand-over, with the new secret | Nothing, once one honest node has answered its roll call. A thief who is also a validator of the backup's time can make it fail, but not sign. Restore a newer backup then. |
+| A member whose home has the new secret, but is from before the hand-over | Anything, if the thief can reach its port before it has caught up. Copy a newer `keys/` into it first. |
+| A wallet that neither remembers the key nor is given it | Anything, if the first nodes to answer it are the thief's, and the anchor is down or one of its URLs is the thief's too |
+| A node with no `anchor.key` that is empty or from before the hand-over, if every member and peer that it reaches is the thief's | Anything, until it reaches a true one. It knows the validators only by the anchor's word, so the quorum's approval can't protect it. |
+| Such a node, if most of the members that answer it are the thief's | A false hand-over, which it then holds to as a true one. Remove those URLs, and empty its `data/`. |
+| A command that lists the thief's URL | False answers to calls that need no token, if the thief's server hides its key. It gets no token. |

@@ -93,3 +93,44 @@ The function itself is a small part. In `BenchmarkReplay`, on the same busy core
 - The speed misses its target, and has not been measured at a tenth of the size.
 - [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
 - [An expired conversion](bugs/expired-conversion-strands-its-orders.md) strands its orders only if a hostile proposer let them in early.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+The first instalment names the newest orphan and brings its certificate, whose hashes cover every payment. A later one may name a higher orphan. If several forks are owed, the newest goes first, since its results are the later word: no earlier fork's orphans are read in its pause, and proposers give its certified orphans 8 s to come.
+
+The stored batch is whole, and begins with [four entries](../docs/ledger-bytes.md#a-replay) that give its fees and the arrears. Followers, archives and nodes that catch up execute it without the orphans. It may hold `max_batch` payments or 20,000, whichever is more, and rations do not apply.
+
+An entry that waits keeps its sender's later entries waiting, and a transaction also its sponsor's. Anyone can name an account in a transaction, so one that the account has not authorized keeps nobody waiting.
+
+An entry stops waiting for money once no orphan is missing and no waiting entry would pay its sender, or 30 s before it expires. It then gets its ordinary result, but only in a batch in which nothing else could end as it did. A transaction has no failed result, so it is left out, as is one whose signers the account has since replaced. It can be sent again until it expires.
+
+### Fees
+
+A replay's batch charges the fees under which its orphans were made, and pays them to that fee account. It has one set of fees, so a change among the orphans ends a batch. The fees must be in force, or have been in force or fallen due within three hours. Otherwise those in force apply.
+
+An entry pays the opening fee that it had paid even if a deposit has since opened the account, since the fee account may have spent that fee. That needs a payee that is no exit, has never sent a payment, and got its account after a *census* of the last three hours. So an orphan can't charge for opening an old account.
+
+A census is an instalment that only has the ledger note how many accounts it has. On a chain that has ever had an opening fee, or has enacted one, it must come before a new fork's first deposit or change of rules, until the orphans expire. Before that only a payment can open an account, and it pays the fee itself.
+### The pause's allowance
+
+It is 12 s, and what the carry has left of [its own](../docs/protocol.md#when-the-carry-cant-finish). Each batch of the pause uses its time, up to 2.5 s, or 1 s while the chain's time stands still, and each higher orphan that is named uses 1 s. Each entry that pays earns 50 µs back, so a holder that supplies 20,000 a second needs none.
+
+The allowance bounds [a hostile old set](../docs/promises.md#a-hostile-old-set), which can certify orphans without end. Once it is spent, a higher orphan starts no pause, and is named at most every ten batches. The entries that are then still owed fail only if they are not covered, since that set could otherwise fail any pending payment.
+
+Outside a pause, instalments take at most every second turn. Honest owners and proposers then keep the rivals of waiting entries out of their batches, and their senders' new orders too. Voters refuse nothing.
+
+### Holes
+
+An orphan that does not come is a *hole*. An instalment may pass it only after the silence. The nonce payments behind it then enter if they can end as they did. Orders and transactions have no nonce to keep their sequence, so they wait for five minutes, or until one of their sender's, no earlier in the sequence, is 30 s from its expiry. Five minutes after the last orphan came, an entry also stops waiting for the hole's money, so a voter that has that orphan then takes no instalment which passes it. A hole that comes later is still read.
+
+An instalment lets 262,144 entries wait, since a hostile old set can make any number. Beyond that it goes on with later orphans, and nodes read the earlier ones again every 15 s.
+
+### Before a holder is heard
+
+A payer may send a revoked payment again before any holder returns. If its money was revoked too, it looks like an overdraft. For five minutes after a reset, a node that has not heard from the old set, or that lacks its orphans, therefore keeps an uncovered order from before the reset pending. A nonce payment can't wait like that, since it has no date and looks just like a new overdraft.
+
+### Before protocol 8 is on
+
+A ledger on protocol 7 has no arrears. Upgraded proposers then use the same function to make ordinary batches, in every second turn. There is no pause, the fees are those in force, and an entry that had failed goes last and pays if it is covered. So [switch protocol 8 on](../docs/upgrading.md#a-rolling-upgrade) soon after the roll.

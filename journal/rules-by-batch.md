@@ -37,3 +37,23 @@ The list can't show which payments opened an account. A mark in the body alone w
 ## The ration's default
 
 New chains were to get 1,000 new accounts a second, and old ones to keep 100. Only a field in the genesis file could tell the two apart, and released wallets can't read a file that has one. So the default is 1,000 for all. The ration is a proposer's policy, and no batch's validity depends on it.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+**A fee does not rise on a payment that was sent before the rise was enacted.** A node takes no payment that lasts over an hour. A batch allows one minute more for clocks, and the default notice period is longer. A shorter period, which is meant for test chains, gives up this promise. When a wallet signs an order again later, the new payment pays the fee of its own time.
+
+The ledger's rules go by batch, and not by height, because a reset can carry many batches in one block. Once the anchor's log says that a change has begun, the next honest proposer puts it in a batch of its own, ahead of all payments. The new rules hold from the following batch, which does not wait for the block interval. A hostile proposer can leave a change out only in its own turns.
+
+The batch holds the new rules, so a node can replay its stored batches without the anchor's log. But a node stores such a batch only if its own copy of the log has enacted that very change. So a hostile old set can't get a change of its own carried through a reset.
+
+A carried batch keeps the rules that it was made under, and a carried change stays made. If a reset discards the change for good, the new fork makes it again first. A revoked payment [pays the fee that it had paid](replay.md#fees).
+
+A smaller `order_table` raises the table's floor with the next batch that has orders. A larger table never lowers the floor.
+
+Changes of [the ledger's rules](../docs/rules.md#the-rules) begin in the sequence of their dates, so an urgent one overtakes a distant one. One that is held up past its date holds back those after it.
+
+Each step is [an entry in the anchor's log](../docs/ledger-bytes.md#a-change-of-rules), so the rules follow from the log alone, whichever fork survives. An approval is good for one proposal, at one place in one chain's log, so nobody can use it after a withdrawal.
+
+A restore of the anchor can lose only steps that no quorum has saved, and `approve` and `withdraw` warn of that. It never loses the enactment of a change that has begun. A summary keeps the open proposal and every enacted change.

@@ -80,3 +80,16 @@ The limit is the newcomers, who must verify every payment. In a profile with the
 The second gains 6 to 8%, for some 70 more lines and a new way to lose the payments' order: a loan is made to follow a batch that may fail. It was not kept.
 
 The test written for that risk found a fault in the old code. A proposer that borrowed before it held the tip took the first payments to be behind a gap, and proposed later ones ahead of them. A payment could then fail for want of money that an earlier one brings. It now asks once it holds the tip (`TestFallbackKeepsItsOrderWhenProposersLag`: seed 4 failed before, and 150 seeds pass).
+
+## What the load's jobs and races check
+
+With any share, the load also begins ten *jobs* a second, from accounts that it opens for them. A job is one ID that several workers pay or cancel at different nodes, without a word to each other. There are splits, payrolls of up to 2,001 rows, workers that crash halfway, rivals with other terms or another date, and payers that lack the money or get it late. The run fails if a job never ends, or if:
+
+- a row pays twice, after its job's cancel, or on other terms than the job's other rows;
+- a transaction breaks the rules as `internal/lab/rules` restates them, or its entries are not just what it did;
+- a receipt is untrue, or a proof of a transaction or of a lasting record fails;
+- the transfers and postings that a node lists don't add up to a payer's balance and holds.
+
+**`grants = true`** adds five *races* a second to those jobs. A thief spends with a hot key, a subscription or an account's own key while its owner revokes that, or a merchant captures a hold while its payer tries to take it back. The run fails if a key spends past its limit or after its revocation, if a hold is freed before its end, or if a node proves other grants than the model has.
+
+The load's transcript keeps the first two million entries of batches with transactions. After a longer run, some node must still have the rest.

@@ -141,7 +141,7 @@ A model that had written none of them read the changes since `fa1baa9a` to the t
 |---|---|---|
 | `TestAPayrollKeepsToAGatewaysLimitOnCalls` | It could not fail. A payroll now makes so few calls that the gateway refused none. | The gateway shuts for 2 s at the third post. The test demands a refusal, and at most 40. It met 8 to 13. A steady limit on the rate is no longer tried on a payroll. |
 | `payRows`, in those tests and that of TLS | It no longer looked at the rows. | It demands again that every row has paid. |
-| `TestAPayrollKeepsToAGatewaysLimitOnBodies` | Limits of 4 and 16 KB used to pass. A step can't shrink, so that is a loss in the product. Nothing checks a gateway that hangs up on a large step. | [The manual](../docs/networks.md#gateways) now gives the least limit. |
+| `TestAPayrollKeepsToAGatewaysLimitOnBodies` | Limits of 4 and 16 KB used to pass. A step can't shrink, so that is a loss in the product. Nothing checks a gateway that hangs up on a large step. | [The manual](real-networks.md#failing-over-between-the-anchors-members) now gives the least limit. |
 | `TestHeldBackBulletinDoesNotReplaceANewerStatus` | It was deleted with the old collectors, though its guard stayed. The package's other tests pass without that guard. | It is back, and fails without the guard. |
 | Seeds with `gather_from = 1` | Half of their links became 16 times as fast, after seed 222 missed its limit. No seed now holds equidistant validators with collectors to the normal waits. | [The links are as they were](what-holds-fast-blocks-back.md#seeds-with-collectors). |
 | `withRunOfSmallLiars` | It turns collectors off, so its hidden lock is not tried among them. | |

@@ -63,3 +63,26 @@ The rule on acknowledgements above could hold a roll call up for ever, in about 
 A standby therefore always polls the anchor. The signer names a partner only if it allows exactly two nodes. A partner that has lost its data, or that replaces the node which acknowledged, counts as a lost disk, as a single node's would.
 
 With that, a takeover can no longer make a roll call wait for more than it did. So a standby also takes over during one, once the holder has been silent for 5 s. That ends the second halt, in which both nodes stood by, and spares the operator when the active node is dead.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+The other node then starts afresh, and stands by. If the chain can do without the validator, the new active node first sits out a block or two, as after any restart. A standby waits while the anchor is down, since it could not vote. Peers must run protocol 8's release, or they take 3 s to give up the old node's links.
+- The signer notes which of the anchor's entries, notices and commits the active node has acknowledged, and the last roll call that it has answered. After a takeover the new active node normally holds as much. If it lags, or the signer has restarted and does not know, its answer to a [roll call](../docs/anchor-protocol.md#the-roll-call) counts only once the other node has answered too. So allow just two nodes, and deny one that you replace. If the other node stays down, all the anchor's members restart before another block is final, and the quorum needs this validator, they need [`--alone`](../docs/anchor.md#if-the-validators-are-gone).
+
+[A signer](../docs/signer.md) keeps the record, and its node keeps a copy. Both apply each write by the same rules, and a signature leaves only once both have synced it. Each write gives the record a new *digest*, and names the digest that it builds on. The signer refuses any call that names another, and the node then starts afresh.
+
+Before step 1, the node shows its copy and takes the *lease*, which is one more write. The record is trusted if the two are at most one write apart, no witness contradicts either, and one of these holds:
+
+- the node's witness vouches for its copy;
+- the signer's witness vouches for its own; or
+- the signer's volume is declared never to be restored.
+
+Otherwise the node is recovering, even if the signer looks sound. Unless both witnesses vouch or the volume is declared, a trusted record also gets a new name. A signer that has rebooted with no declaration serves nothing until its node has started afresh.
+
+**Why it is safe.** One write is on its way at a time, so a crash leaves the copies at most one apart, and the newer has every signature that left. If either machine goes back further, they disagree. If both go back to the same write, neither has a witness, unless its memory went back too. A machine that was left behind at that write still has its witness, but its record's name is no longer listed. Here the lease's half second only decides who waits.
+
+[A standby](../docs/signer.md#a-standby) has no copy that agrees. If the operator allows one, it gets the record and its prevote quorum from a signer that vouches for itself, under a new name, and then takes every step of a start. A node that shows a later ballot than the signer's gets the lease at once, as recovering. So a signer that has gone back is found out unless its node stays silent for the half second.
+
+The signer also signs the node's *statements*, such as its polls, words and envelopes, and its TLS handshakes. Those name the digest too, so a node with an old record opens no links. It signs a statement only if its tag is on a fixed list, and hashes it itself. While its signer is out of reach, a node gives no firm answer, and says that it does not vote. Its report of a reset counts in full only once the signer has taken a write since that reset.

@@ -70,3 +70,27 @@ None had a reset that it did not force. An earlier build, whose chain went throu
 - Only absences of a second at first brought probation, for fear of false alarms. A majority's testimony is the guard against those already, and the short stalls of a robbed machine were what made the p99 among 150.
 - Each passed-over turn cost about 150 ms among 150 with a site down, and three in a row came within 20 blocks. A run of them is now one hop.
 - Four directed tests had rested on chance, such as a hello in flight or a disk's last reading, and failed when the messages moved.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+| By | The validator |
+|---|---|
+| At once | prevotes and precommits nil if the proposer is gone, silent or slow. A proposer that says that it is behind gets 0.4 s. |
+| 1 s | prevotes nil, unless the batch or its parts are arriving |
+| 1.6 s | prevotes nil, even if they are still arriving |
+| 1.85 s | precommits nil, once a quorum has prevoted. It has until 2.1 s to get a block with a prevote quorum. |
+| 2.1 s | *wishes* for the next round, once a quorum has precommitted |
+
+A quorum that comes late still leaves 0.2 s for the other votes, but nobody waits for them if the block would need a silent validator's. The clock stops, for up to 8 s, while a voter waits only for its own cores. Unless a quorum has prevoted for the batch, the clock stops only if little work is left. Otherwise a hostile proposer could hold voters up with a full batch for nothing.
+
+Each round that fails with its proposer present makes the next batch smaller and [simpler](owners.md#credit-failures-and-relays), even across an idle block that it brings.
+
+A validator is *silent* once it has been unheard for 0.4 s longer than most of the stake usually is, which makes about 0.6 s. So the wait grows by itself on a slow network or starved cores, and liars can't move it past honest nodes' times. One that is heard again just after that gets twice as long for a while. The wait is at most 1.5 s, and is always that in a carry, in a replay, and until protocol 8 is on. Time in which the observer was itself stalled counts against nobody.
+
+A validator is *slow* while its own status says so. It says so while its writes keep waiting for its disk, or committed batches for its cores, and for a short time afterwards. It also says so from when its ledger is 2 s behind the chain until it has caught up, and on *probation*. Each node that hears it again after a silence tells it, and once over half of the stake has, it stands aside until it has been in step for 8 s. Each relapse doubles that, up to about a minute, so a site that comes and goes, or a machine that keeps stalling, costs one wait. A node never says that it is slow in a carry or a replay, since it may be the only holder of the orphans.
+
+Nodes pass over the turn of a silent or slow validator in one hop, even three in a row, ask others for what they had asked of a silent one, offer payments to the next proposer, and hand them to [the next owner](owners.md#credit-failures-and-relays). A slow validator still votes, and still hands over its own clients' payments. Nobody is passed over unless the rest are a quorum, so nothing changes if all disks are slow or the observer's own link is bad. In a large set, a proposer must miss two heartbeats.
+
+A liar that says it is slow loses only its own turns and senders, as it could by leaving. The turns of slow validators count like the turns of validators that are down, so liars have a larger share of the rest.

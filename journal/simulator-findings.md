@@ -80,3 +80,29 @@ These were in the manual, and matter only to someone who changes the checks.
 ## Endless resets could not fail a seed
 
 Each reset starts a healed quorum's clocks again. With the anchor's overdue check taken out, seed 33 reset for ever, and `mutations.sh` ran for 26 minutes and took 28 GB before it was stopped. A seed now fails after 100 resets in a row.
+
+## The variations, and all that the simulator assumes
+
+| Flag | Adds | Also checks that |
+|---|---|---|
+| `-load` | A crowd that pays as [`kestrel load`](../docs/measuring.md) does, often beyond what batches hold. In half of the seeds, cores and links are nearly full. | The p99 returns to normal. |
+| `-orders` | Workers with wrong clocks and no book, who pay, repeat, renew, void and stop [orders](../docs/orders.md) at any node. Keys convert, and the table is mostly full. | No order enters a fork twice, no row follows its stop, and every outcome and reason is true. |
+| `-transactions` | Wallets that pay, repeat, change and cancel [transactions](../docs/transactions.md) and payrolls at any node. One is poor, one gives grants, one changes its controller, and one makes plain orders until it migrates. Liars pass on strangers' cancels, and propose false entries. | No step enters a fork twice or after its cancel. Each transaction keeps the rules as `internal/lab/rules` restates them, and has just its entries. Every receipt and proof of records is true. |
+| `-tree` | Up to 30 more followers, whose upstreams withhold, forge and replay | No cycle lasts. Every seed checks that a follower is [current or cut off](../docs/followers.md#when-a-follower-is-current). |
+| `-quick` | Steady payments at the default pace, in a set that behaves as a large one, so that [turns are ceded](../docs/consensus.md#deputies) and [batches cut ahead](../docs/consensus.md#batches-that-are-cut-ahead) | Nothing more. |
+| `-group` | One, three or five real members of the anchor. A minority suffers every kind of fault, and in half of the seeds all lose power, with one old disk or with no disks. | The members sign one history, keep their deadlines, and lose no acknowledged registration or final block. A minority's fault brings no roll call, and every member votes again by itself. |
+| `-rules` | `-group`, and operators who [change the rules](../docs/rules.md) | Only a quorum enacts a change, it begins once, no restore then loses it, and all nodes agree on the rules. |
+| `-outages` | `-group`, and outages of up to three-fifths of the validators that last long enough for [suspensions and rescues](../docs/suspension.md) | No validator that polls and can vote is suspended, and every honest one comes back by itself. |
+| `-closing` | `-money` and `-transactions` with [forced withdrawals](../docs/closing.md#forcing-a-withdrawal), and then the chain dies. The anchor is restored at some steps of [the closing](../docs/closing.md), and replaced keys try to claim. | A forced withdrawal is its controller's, pays once and yields to a reset. The chain closes no sooner than `close_after`, nothing is final after that, and the payouts add up to the escrow. |
+| `-money` | `-group`, and [the escrow](../docs/escrow.md), with repeated deposits, old proofs and forged movements | The books balance after every batch, nothing moves twice or leaves before it is final, and no restore loses a confirmed movement. |
+
+- Byzantine nodes, wild clocks and lost disks together hold under a third of each set. Some seeds let lost disks take that up to two-thirds; the chain may then halt until a reset, and must stay safe. [A hostile old set](../docs/promises.md#a-hostile-old-set) has directed tests only.
+- Payments are owed while a quorum is up of every set since the one that signed for the last anchored fresh batch. In some seeds a leaver is switched off as soon as its status allows.
+- The anchor may suspend a validator just after its outage has ended. If that leaves the healed nodes no quorum, the absent ones return, and the clocks start again.
+- A restored disk is a snapshot, and counts as a lost one. A power cut empties the machine's memory, and nothing rolls that back.
+- A rolled-back payment is owed only while some validator holds it on an intact disk. A hostile client's pending payments are never owed.
+- The anchor waits for a quorum to save each notice, and in half the seeds the liars save none. Without `-group` it never loses its disk, and holds no roll call.
+- With `-group`, entries come from any member, as on a line. The lines' own frames, and the choice of the nearest member, are tested on real connections.
+- With `-group`, a restore may lose proofs and epochs that no quorum has read, but never a registration, a start or a reset, since the model can't take those back. The anchor's own tests cover the rest.
+- Most seeds use a cheap stand-in for signatures, and skip the codec.
+- A post costs the check of its signature, and a copy that needs no check costs half as much. A refusal costs nothing, so it is cheaper than at a real node.

@@ -68,3 +68,30 @@ Snapshots share their files, so one damaged file could spoil them all. A node th
 ### A new base
 
 A node writes a new base only if it has room, and the ledger or its changes have far outgrown the old base.
+
+### A node's files
+
+| Path | Holds | Size |
+|---|---|---|
+| `data/books/batches-*` | Every checked batch of any fork | 162 bytes a payment, and about 800 for a transaction with one transfer |
+| `data/books/snapshot-*`, `head-*` | Every account, [the table of orders](../docs/orders.md) and [the lasting records](../docs/storage.md#memory) at an anchored block; at a later batch | 48 bytes an account, 16 an order, 33 a lasting one, and their changes |
+| `data/books/copy-*` | A second copy of the snapshots, while there is room | The same again |
+| `data/books/*.fetched.tmp` | A snapshot that is being fetched, from which a restart goes on | Up to one snapshot |
+| `data/books/spans-*`, or `archive/orders/` in an archive | [The orders that the table has forgotten](../docs/orders.md#proofs), for proofs | 16 bytes an order. An archive keeps up to 17 GB with the default table. |
+| `data/books/settled` | The headers of deleted batches that lead to a revoked payment | |
+| `data/chain/` | Blocks with their certificates and a copy of the anchor's log, each kept twice. Also the anchor's last notice and roll call, where the node's history starts, and how far each archive has got. | Twice about 70 bytes for each signer of a block |
+| `data/index/` | The index of receipts | 24 bytes a payment |
+| `data/history/` | Past resets, the batches that they discarded, the headers of those that they carried, and evidence, each kept twice | |
+| `archive/` | Every final payment and transaction, in an archive | About 200 bytes a payment, and 950 for a transaction with one transfer |
+
+A node's first snapshot, and any snapshot that it fetches, is a whole file called the *base*. Later snapshots hold only the accounts that changed and the new orders. Each also restates a small share of the ledger, in turn, so that older files can be deleted. Disk use thus stays flat, and a node needs room for only one base. If it can't catch up without a peer's snapshot, that may take the room of its own. With 200 million accounts the base takes 9.6 GB, and the changes from 1 to 3 GB.
+
+A node offers its peers a snapshot every `storage.snapshot_every` seconds, or every few million payments if that is sooner. In between it takes snapshots for itself, about every million payments, which bounds what a start must execute. While proofs are held up, it saves its head state too, if it has room to spare.
+
+Snapshots share their files, so one damaged file could spoil them all. A node therefore checks the snapshots that it offers, and keeps a second copy of the newest while the disk has room. It reads the original again before it gives that copy up. It mends any damage from memory at once, and deletes history if that makes the room. If that fails, it [warns](../docs/runbook.md#a-disk-is-filling), and deletes no older snapshot until it has succeeded.
+
+`accounts.csv` has a line `address,balance` for each opening balance, in the sequence that hashes to the genesis file's ledger root. The balances must add up to less than 2⁶⁴, and a ledger holds at most 2³⁰ accounts. A node reads the file only while it has no snapshot, and logs its progress. A node that reads it while fetching a snapshot holds both in the memory of one ledger, so its download waits for the reading.
+
+A quorum of the first validators needs the file, and so does a set that takes over a chain whose nodes are all gone. A joiner can do without it. It then starts from a peer's snapshot, which it asks the peer to take if the chain is too young to have any, and it has no receipts from before that snapshot. If `storage.accounts` names another path, a missing file is an error, unless the node has had a snapshot.
+
+For a test chain of over 10 million wallets, the file only names their family, count and balance. Each node then derives them, which takes about five core-minutes for 200 million.

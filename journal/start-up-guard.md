@@ -88,3 +88,46 @@ A peer may hold a key that the anchor has retired, so the entry counts only if a
 - A quorum has answered the survey, and knows of no later anchor's key or fork.
 - The node's disk already held that set and fork.
 - The entry's time bears out the node's clock.
+
+### The whole argument
+
+1. **It challenges the anchor,** and reads the log up to the answer. It then knows every fork that it can have signed for. From then on its record no longer matters for a fork block, which has only one valid value, or for anything on a fork that opened after the answer. An entry that it has asked for can stand for the answer.
+2. **It surveys its peers.** Each answers with the height that its disk proves, any prevote quorum or lock above that, and the asker's newest signature that it holds. An answer is *firm* only once the peer may sign itself.
+3. **It sits out the doubtful heights.** When a quorum of other validators firmly shows no commit above the node's head, the next height is doubtful. If the block at that height is a fork block, or has a prevote quorum, the height after is doubtful too, and a quorum of the set that the block would bring must also answer firmly.
+4. **It trusts its record only if it is not recovering, and the chain can't do without it:** the others that vote are no quorum, a block is late, or two blocks have passed with no firm quorum. First a quorum that includes the node must show no higher commit, and the rest get a second more to answer. The node never trusts its record while over a third of the stake claims a higher block.
+
+**Why it is safe.** An honest node signs at a height only when the height below is committed, and that commit's quorum has its precommits in their records. That quorum shares over a third of the stake with the firm quorum of step 3. So one honest validator is in both, and its answer shows the precommit. The key therefore signed nothing above the doubtful heights before this start.
+
+Answers are tied to a new challenge and come from disk, so neither a replay nor a peer's restart weakens them. The shared validator's own record can be believed either by this same argument, applied at its own start, or by its witness. The witness is written before each signature leaves, so it matches no record that lacks a signature, unless [the memory went back too](../docs/promises.md#assumptions).
+
+**Why it makes progress.** If the honest validators move the chain without the node, it votes again within two blocks of the survey. If they can't, the honest validators that are up still answer, firmly or not, so each reaches step 4 about a second after a quorum is linked. That is how a whole cluster comes back from a restart. A liar that claims to vote adds at most the wait for a late block, and a fork block does not restart that wait. If the quorum needs recovering nodes, as after a power cut, they get a new fork.
+
+A node answers clients once its ledger has reached the height that a quorum showed. A recovering node counts itself toward that quorum only once three more blocks are anchored.
+
+Clients get 503 again after the node has been paused, until a quorum has answered anew. They also get it while over a third of the stake is over 8 blocks ahead. That holds across forks: a higher fork's blocks count from its fork block, and a lower fork's from where the node left it. With a `block_interval` under a second, a node whose newest batch is under 10 s old counts only a higher fork's blocks.
+
+An empty disk can't show that its key has never signed, but the anchor can. A key that is new since the anchor's summary signs nothing, not even a fork block, until the log has a `started` entry for it. A node that finds no such entry in step 1 saves a record that bars all heights up to the checkpoint, and then asks for the entry. So a joiner or founder needs only its key and settings.
+
+**Why it is safe.** Every vote of a key follows its `started` entry, which no restore can lose, and step 1 would have shown an earlier entry. A key that the summary forgot was in no set after the summary, so the bar covers its votes. A later empty disk counts as lost. Keys that an older anchor registered count as having signed.
+
+**Why it makes progress.** The record is synced before the node asks, so a crash of its process leaves either a sound record or an unstarted key.
+
+#### One record for each key
+
+A witness can't show that the key has since signed on another machine. So a record that no witness vouches for gets a new, random name, and the node asks for a `started` entry with that name. The node votes, and answers firmly, only while its key's newest entry names its record. Except at a key's first start, it asks only while it hears a quorum, so a second process with no links displaces nobody.
+
+**Why it is safe.** Another machine's votes follow that machine's entry, and step 1 shows the entry. A request names the record that it replaces, and no name comes twice, so a replay changes nothing.
+
+**Why it makes progress.** The node asks while it recovers, and a fork block needs no such entry.
+
+#### A start must last
+
+A restore of the anchor can lose an entry that few nodes hold. So a node votes by a record only once a quorum has saved the `started` entry that names it. Peers say so in their answers to its survey, once their own logs are fresh. The quorum is of the set that the anchor requires, so it shares an honest validator with any [roll call](../docs/anchor-protocol.md#the-roll-call), and that validator hands the entry back. A fork block needs no such wait, and nor does a record that has already voted under its name on the present fork.
+
+#### A shortcut for step 1
+
+A node that lags behind the anchor would wait out its lag for the answer to its challenge. So a rebooted node asks for its `started` entry at once, and peers relay the entry. Nobody knew the record's new name before this start, so a log that holds the name is as fresh as an answer to a challenge.
+
+A peer may hold a key that the anchor has retired, so a relayed entry counts only if a quorum's answers, the node's own disk and its clock [all bear it out](start-up-guard.md#the-finer-rules).
+
+A validator that has only restarted needs no `started` entry. If the chain is waiting for it, it asks the anchor to log its challenge as an *echo*, which counts by the same rules.

@@ -49,3 +49,39 @@ From the loss to the next final payment:
 | The simulator: each pair of four sites among ten validators, with two of five members and the leader among them. Twelve runs, in virtual time. | 27.2 to 28.0 |
 
 Of those seconds, 20 are the wait that tells an outage from a restart, and 4.5 are the new fork's wait for reports that the lost half never sends. An election of the anchor's leader adds its own time, since a new leader starts its count afresh.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+| When | The anchor | The cause that it lists |
+|---|---|---|
+| A validator has not polled the anchor for `suspend_after`. | Suspends it. | `silent` |
+| It has polled, but could not vote for as long. | Suspends it. | `unable` |
+| It has signed two values at one position, and a node has posted both. | Suspends it for good. | `signed_twice` |
+| A suspended validator has been able to vote for 30 s. | Ends its suspension. | |
+| The validators that were heard in the last 20 s are no quorum. | Suspends all that have been silent for 10 s, ends the suspension of all that poll, and resets. | `lost` |
+| Nothing has become final for 20 s, and a suspended validator polls. | Ends its suspension and resets, since the chain may need it. It does that at most once in `suspend_after`. | |
+
+The only evidence of silence is each key's own signed polls, since a prover could leave votes out of a certificate. Silence counts only while the anchor's leader runs without a pause, and hears over a third of the stake. So a new or frozen leader, an anchor that is cut off, and a wrong clock suspend nobody. Nor is anyone suspended before the first block is final. The anchor posts a list only if the validators that are left would be a quorum. While nothing becomes final, it suspends nobody unless too few can vote.
+
+Each node also samples every key's *uptime*: for how much of the last day it voted, or while suspended could have. `kestrel status` names those that have been down, and the live page and `uptimes` in `/v1/validators` have them all. It is that node's own view, counts only while blocks come, and starts again with the node. The anchor does not go by it.
+
+A node that sees two votes of one key, for different values at one position, posts them to the anchor. That needs no token. The anchor checks both signatures, and logs the fact `signed-twice-KEY`, whose body is the evidence as `/v1/evidence` gives it. The key must have stake, and the votes must be later than the log's newest summary.
+
+The key then stays on the list, and its operator must [leave and join with a new one](../docs/runbook.md#rotating-a-validators-key). It is not removed, since a second history can make many honest keys sign twice, and removing those would hand the chain to liars. Such keys are listed only if the other validators can go on without them all, and a rescue takes them back if nothing else leaves a quorum.
+
+A rescue therefore needs *witnesses*: validators of the old set that share a thirtieth of the whole stake with each of its quorums. With nobody suspended, that takes over 11/30 of the stake. The anchor rescues only while witnesses poll it, and until they have saved the rescue, it makes no block of the new fork final, confirms no movement of the escrow and begins no change of rules. Any [roll call](../docs/anchor-protocol.md#the-roll-call) of the old set then meets one of them, which either hands the rescue back or no longer counts at the first anchor.
+
+An anchor that signs [`--alone`](../docs/anchor.md#if-the-validators-are-gone) has heard no roll call, and suspends nobody.
+
+With a third of the whole stake hostile, and only honest validators suspended:
+
+| Suspended | Hostile turns | Three in a row | Twelve in a row, which end [a replay's pause](../docs/replay.md#the-pause) |
+|---|---|---|---|
+| None | 33% | 1 in 27 | 1 in 531,000 |
+| A quarter | 44% | 1 in 11 | 1 in 17,000 |
+| Half | 67% | 1 in 3 | 1 in 130 |
+| Three-fifths | 83% | 1 in 2 | 1 in 9 |
+
+In all but the first row, such liars could also stop the chain by not voting.

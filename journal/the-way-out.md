@@ -65,3 +65,48 @@ An order's record stops a paid one from paying again, but a failed one leaves no
 ### What was run
 
 `simulate -closing` forces withdrawals under the IDs of ordinary orders, posts old ones again after their keys are replaced, and has liars mark them for the wrong fork. In `scenarios/forced-withdrawal.toml`, every validator runs a program that refuses one customer's transactions.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### A forced withdrawal
+
+1. The account's controller signs the withdrawal, with a proof of the final balance from any node. A grant's keys can't.
+2. The anchor checks that the balance covers the amount, the fee and the opening fee. It logs the withdrawal as [a movement](../docs/escrow.md#the-books) of the kind `forced`, which leaves the escrow as it is.
+3. Once that has been confirmed for a whole epoch, honest validators vote for no batch of payments until it is in. Deposits and claims wait behind it too.
+4. The ledger pays it to the exit and charges those fees, or fails it for nothing. Either way it is settled.
+
+| It fails in the ledger if | Then |
+|---|---|
+| The balance no longer covers it, or the fees have passed `--max-fee` | The command stops. Try again with another amount. |
+| Its order has been paid or cancelled | The command says so. |
+| The account has another controller by then | The new one must sign. |
+| A reset has come since the anchor logged it, or it was logged within 70 minutes of a reset whose [replay](../docs/replay.md) is still owed | The command posts it again. So it never takes money that a revoked payment had spent. |
+
+A failed one's receipt says `insufficient_funds`, whatever the cause. No forced withdrawal can cause a reset, whether it is made or ignored.
+
+An account may have one forced withdrawal for each proof. So a copy gets the same number, and another gets `bad_proof` until the first is final. `bad_withdrawal` (422) says that the signatures, the balance, the fees or the expiry rule it out. It gets `not_ready` during a reset's carry.
+
+An account that has made plain payments and has not migrated must add `--unused-id`, since a plain withdrawal under the same ID would pay too.
+
+### A closing
+
+The anchor counts that time in whole epochs, and waits for at least three. So an outage of the anchor or a jump of its clock counts for one epoch at most. Once the time is up, its leader must run for 30 s more, in which a batch or [a rescue](../docs/suspension.md) still saves the chain.
+
+After the closing, no block becomes final and no epoch ends. Posts, registrations, new deposits and ordinary claims get `chain_closed`, and validators stop voting. A payment that was only `committed` is void, though its receipt stays as it was.
+
+| What | Is paid to | On |
+|---|---|---|
+| An account, with all that it had reserved for grants and open orders | The address that its controller signs for, which by default is the signing key's | The signatures of its controller at the closing. A replaced key and a grant's keys get nothing. |
+| An exit, less the claims that the ledger had yet to make | The address that the exit belongs to | Anyone's call |
+| A deposit that the ledger had yet to make | Whoever sent it | The first claim of any account |
+
+These add up to the escrow's balance. `max_outflow` does not apply, and there is no fee. Repeating a claim pays nothing twice, and there is no deadline. Money in an account that nobody can sign for stays in the escrow.
+
+A repeat of a deposit that the log holds still succeeds, even if it is to be paid back. `chain_closed` says only that this log lacks the deposit.
+
+Each member notes the closing [outside its home](../docs/anchor.md#backups) before anyone can read it there. If a restored log lacks a closing that any member has noted, the anchor logs it again with the same ID before anything becomes final. A log that holds the closing waits for no validator when it starts.
+
+- A node serves the proof of an account with up to 2 MB of grants and holds, and a disk that of one with up to 24 MB.
+- **The anchor and the nodes keep every payout's entry in memory,** since no summary follows a closing.

@@ -46,3 +46,37 @@ A trace showed the cause. The upstream's pool refused all after the 85th step, s
 ## The tests were seen to fail
 
 We broke the wallet in 16 ways, such as a `since` from the clock, a stale proof that counts, or another order's proof. The tests caught 14. The other two let a commit end an order, or pass for final, and each now has a story. The seeded races alone caught the `since` from the clock.
+
+## Times that the manual leaves out
+
+The set-up is that of [the timings](../docs/api-timings.md#wallets). The second table has the middle median and the worst time of three runs of `go run ./bench/timings -jobs`, on 32 cores.
+
+| Seconds, for 100,000 rows to existing accounts | The command line | Go |
+|---|--:|--:|
+| Until all rows are final | 1.8 | 0.67 to 0.78 |
+| The same, through a follower | | 0.68 to 0.72 |
+| The key's next payroll | 2.1 to 2.4 | |
+| A payroll whose addresses have no checksums | 2.4 to 2.8 | |
+| A repeat of a payroll that has paid | | 0.07 to 0.08 |
+| The statement | 4.8 to 5.4 | 4.4 to 4.7 |
+| One more payment, with or without a date | 0.05 to 0.10 | |
+
+| ms until final: median (worst) | The command line | Go |
+|---|--:|--:|
+| A payment with one key, to compare | 101 (219) | 100 (211) |
+| Hand an account to two keys | 99 (100) | 98 (99) |
+| Propose, approve twice and send | 199 (298) | 100 (109) |
+| Make a hold | 100 (106) | 100 (107) |
+| Capture it | 100 (105) | 99 (111) |
+| Subscribe | 100 (104) | 100 (108) |
+| Pull, with a sponsor | 100 (105) | 99 (111) |
+| Revoke | 100 (106) | 99 (112) |
+| Request, pay and await | 201 (274) | 99 (130) |
+
+| Seconds, in Node 20 | |
+|---|--:|
+| One payment, until it is final | 0.10 |
+| A payroll of 100,000 rows, until all are final | 1.6 to 1.9 |
+| The same again, once it has paid | 1.1 to 1.3 |
+| The same, if no payee has an account and [the ration](../docs/payments.md#rations) is lifted | 7.0 to 9.2 |
+| All pages of `history` for those rows | 7.3 to 8.6 |

@@ -23,3 +23,17 @@ A connection is counted before its first request shows a key. It moves to the ke
 ## Rereading
 
 The server polls the files' contents each second. Notices from the file system miss the links that Kubernetes swaps. Reading at each handshake would hang every new connection with the disk.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+The server rereads both files within a second of a change, so a renewal needs no restart. If the new pair can't be used, ends within a certificate, lacks its issuer, is not valid now or is for none of the old pair's hosts, it logs why and keeps the old pair. A file that ends between two intermediates looks like a chain that has grown shorter, and is taken, so put a new file in place by renaming it. It speaks HTTP/2 and HTTP/1.1 over TLS 1.2 or 1.3.
+
+A server warns `certificate_ending` in the last tenth of the certificate's life, or its last 30 days if that is less. That fails `--check`, and raises an alert. A server that has just started leaves its job of renewal a minute first, unless the certificate has ended.
+
+A running node goes on accepting the very certificate that it has verified for a member of the anchor, as it would over a connection that stayed open. So finality outlasts a failed renewal, also when the members restart. A node that restarts, and every other caller, refuses that certificate.
+
+The TypeScript library keeps to the same addresses. A browser can't look a name up, so there a key goes over `http://` only to `localhost` or to a private address in digits.
+
+A process reads its authorities once. To change the authority, list both in the file and restart the callers first.

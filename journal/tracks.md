@@ -108,3 +108,28 @@ Among 50 real validators at 2,000 a second, one run had two sites apart for 10 s
 
 - An idle link is pinged every 2 s, which is now about a third of a typical node's packets. A longer gap would also slow the test for a second process with the same key.
 - A collector takes about 6 ms from the first of its audience to the median one. Audiences of half the size would save 2 or 3 ms a phase, for twice the votes sent.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+- **Each node chooses its own collectors.** It measures the round trip to every validator. For each of sixteen *tracks* it asks the near validator that ranks highest on that track, and tells the others that it is *spared* the track. A node that nobody near outranks takes the track straight, and so becomes the collector.
+- **A vote goes on two tracks,** to those that are not spared them. Among four sites that is eight messages. A collector checks the votes, and sends a quorum on at once. The remaining votes and the signed statuses follow in one bundle.
+- **A batch is cut into [shards](owners.md#credit-failures-and-relays), one for each of up to sixteen tracks.** Any half of them rebuild it, so no one collector is waited for.
+- **Among more than 96 validators, a small [run](../docs/payments.md#on-a-busy-chain) goes on two tracks too,** signed by its owner, and collectors send many on together. A run of over 4 KiB goes straight, as hand-overs and offers do, since its bytes would cost a collector more than its packets save.
+- **Receivers check every signature,** so nothing rests on a collector's word. A node that gets two values of one voter keeps them as evidence.
+
+| If | Then |
+|---|---|
+| One collector is dead, slow or mute | The other of the two brings the same votes. |
+| Both fail | The vote goes again after 0.3 s, on two other tracks. |
+| A round has lasted 1.5 s, or four have failed | All send straight to all until the block commits. Up to 256 validators also do so for the first two blocks of a fork. |
+| A collector misses two quorums in a row, or twelve blocks' shards, or brings a forgery | Its audience bars it for a while, and the next in rank takes over. A node that has barred three takes the track straight. |
+| A validator's status does not come | The node asks it straight, and a coming proposer sooner. So collectors can't make it seem gone, or cost it its turn. |
+| Two sites lose only each other | Each collector also listens to one in another site, so their votes and batches come through a third. |
+
+- While blocks are late, envelopes take ever more paths, so a liar on the way costs one stall.
+- Offers of payments must not swamp the validators that pass them on. So large offers keep to the usual path, and a proposer with no link is offered only a few more payments than the last blocks took from that node.
+- A node passes on a bounded number of envelopes. Each validator's votes have an allowance that no flood can use up, so one node can be the only way between 150 validators.
+- Clocks must agree within a minute, which bounds replays.
+- A sentry passes envelopes on but sends none. Like any follower, it learns from [the tree](../docs/followers.md) whether it is current.

@@ -75,3 +75,23 @@ So plain payments cost the same CPU. Both builds missed that scenario's limits o
 | 6.6 to 7.0 | 10.1 to 11.1 | 11.0 to 11.3 | 11.0 to 11.4 | 0.84 to 0.90 |
 
 **A transaction of one transfer costs 1.5 to 1.7 times a plain order, and misses the target of 1.25.** It has three entries to hash and store where an order has one, and its bytes besides.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+Every transaction's `since` must be above the table's floor, and above the since of its key's conversion. A dated order enters only if the table has no record of it from `since` on.
+
+It pays `fee` for each unit of weight, and `opening_fee` for each new account, lasting order, imported record and grant. It does not enter if that is more than its `max_fee`. The same new things use [the ration of new accounts](../docs/payments.md#rations), except in a *revocation*, which is a step of the controller's that has only `end` and `control`. The fee can be paid from a hold that the transaction frees.
+
+A *sponsor* is another account that signs the envelope too, and pays the fee. It signs by its controller, or under a grant that names no payee. Sponsoring bars plain payments from its account, as a lasting order does, so an account that has made any must migrate first.
+
+A node keeps no transaction whose keyholders have no right to it. One whose sponsor or grant runs dry on its way has taken room for nothing. A validator that sees much of that spreads only a few transactions at a time for each sponsor or granting account, and more as those pay.
+
+A thief signs in its victim's name, so a node gives one revocation of each account room however many of that account's orders wait, and sends it ahead of them.
+
+A lasting order must name the present cutover, so none that was signed before a migration enters after it. `import` gives an order key a record in the state `old`, unless it has one. It enters after a migration too, since another old book may turn up. `migrate` enters only if it names the account's present count. It sets the cutover, and bars plain payments. Its signer vouches that every undated plain order in that count has been imported.
+
+A paid order's record takes 33 bytes in a snapshot, and about 44 in memory, for ever. Ten a second take 10 GB a year, so a public chain should set `opening_fee`, and a fleet of workers should use dated orders. A snapshot of changes writes again each chunk of up to 768 KiB that has gained a record. So while lasting orders come from all sides, each snapshot writes nearly all of them.
+
+An answer that a later block can change, such as that an order is unpaid, counts only on a proof from the anchor's present checkpoint. If a node is silent for 300 ms longer than usual, the loop begins at the next node too. It may do that ten times in a row, and then in one call of ten, so that a slow cluster meets no storm of retries. That limit does not apply to a node that has answered nothing while another has.

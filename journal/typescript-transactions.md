@@ -18,7 +18,7 @@
 
 ## Speed
 
-[The manual](../docs/typescript.md#speed) has today's figures and the command. The wallet before, on the same chain at 100 ms a block, in alternate runs:
+[The manual](../docs/api-timings.md#wallets) has today's figures and the command. The wallet before, on the same chain at 100 ms a block, in alternate runs:
 
 | Seconds, for 100,000 rows | Plain payments | Transactions |
 |---|--:|--:|

@@ -64,3 +64,19 @@ When a quorum is present and some of it sits out, a validator asks for a renewal
 | The chain goes on, but no quorum signs [words](../docs/followers.md#when-a-follower-is-current). Liars that vote and answer nothing else would keep a node recovering, and every follower cut off. So while a validator sits out unusually long, the others gather words as if they had followers. | 15 s of keeping up with the chain |
 
 In a fork's first 4.5 s, validators wait for peers that have yet to read of the fork, if those peers would make up the quorum.
+
+### When a validator asks for a renewal
+
+A node sits out while it is recovering. It also sits out if its record is above its head, since the commit between may be lost with its `data/`. When a quorum is present and some of it sits out, a validator asks for a renewal in these cases:
+
+- The rest are no quorum.
+- A round has outlasted its timeouts, as when liars seem sound and never vote.
+- The turns of over a third of the stake have failed, as when liars vote nil.
+- No block has come for 15 s, or for 53 s if the validator does not sit out itself.
+- The chain goes on, but no quorum has signed [words](../docs/followers.md#when-a-follower-is-current) for 15 s. Liars that vote and answer nothing else would otherwise keep a node recovering, and every follower cut off.
+
+A validator also asks for a renewal when nobody supplies a batch that is committed or has a prevote quorum. It waits until a quorum has been present for 53 s, or for 15 s if all the batch's voters are there and no peer claims to have it. Each batch that comes begins that wait again. But holders of a carry with a third of the stake or less get 95 s in all, so that liars can't put finality off.
+
+**Why it is safe.** Anyone with a token could already bring a reset, and a renewal neither undoes nor hurries a registration. Over a third of the stake includes an honest validator, and liars can bring about none of these cases unless they could stop the chain anyway. So a few liars can't force a reset, or a new draw of proposers, on a chain that commits without them. A set that is being replaced gets a renewal every 15 s at most, unless a third of the coming set asks too. A request lapses after 5 s, when the fork rises, or when a block past both its sender's head and the fork block is anchored.
+
+**Why it makes progress.** The new fork frees every node that has heard from the anchor when it opens, and only such nodes say that they sit out. So each start costs one renewal at most. If a restore of the anchor loses the reset that freed a node, that node recovers again on the fork that goes on. A liar that votes and never answers firmly can keep a node recovering, but only while the chain goes on without that node, and most validators get a quorum's words.

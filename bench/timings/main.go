@@ -1,5 +1,5 @@
 // Timings times every API call and command on a devnet under load, once for each
-// number of wallets, and prints a Markdown table. docs/api-timings.md has the results.
+// number of wallets, and prints a Markdown table. docs/api-timings.md has its figures for payrolls and jobs.
 package main
 
 import (

@@ -16,7 +16,7 @@
 | A record for each account that a deposit opens | It takes memory for ever, and a batch of movements would have to say which protocol it is of. |
 | Count in the first batch of every fork | That costs a block after each reset, when payments are waiting. |
 
-**Fix.** The ledger counts for itself, in [a census](../../docs/replay.md#fees), which voters demand before a new fork's first deposit or change of rules. The rule is one of validity, so it binds a carried batch too.
+**Fix.** The ledger counts for itself, in [a census](../replay.md#fees), which voters demand before a new fork's first deposit or change of rules. The rule is one of validity, so it binds a carried batch too.
 
 **Cost.** One more block before that deposit or change, only on a chain with an opening fee. A revoked payment whose payee another payment has opened before any census now pays no opening fee, since that one has.
 
