@@ -56,6 +56,12 @@ type finding struct {
 
 func (e *errand) run(ctx context.Context) (finding, error) {
 	e.now, e.from, e.signing = e.client.present(ctx), e.order.envelope.Date, make(chan struct{}, 1)
+	if e.makesGrant() {
+		if err := e.client.trust.HearAnchor(ctx); err != nil {
+			return finding{Outcome: Outcome{Key: e.order.id}}, err
+		}
+		e.now = at(e.client.trust.ProvenFloor())
+	}
 	found, err := nodes.Persist(ctx, e.client.nodes, e.attempt)
 	if err != nil {
 		found.Outcome = Outcome{record: e.open.record, State: e.open.State}
@@ -66,6 +72,9 @@ func (e *errand) run(ctx context.Context) (finding, error) {
 	found.Key, found.Earlier = e.order.id, e.signed == nil && err == nil && found.State != Unpaid
 	return found, e.order.nameTheLimit(explainRefusal(err, e.signed != nil), e.latest)
 }
+
+// makesGrant says that success must mean a grant which stood at some moment of the call. So it is signed only on a recent proof.
+func (e *errand) makesGrant() bool { return len(e.steps) > 0 && e.steps[0].Grant != nil }
 
 // attempt stays with a node for as long as that moves the order on.
 func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error) {
@@ -119,7 +128,7 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 		outcome, verdict = e.order.judgeRights(outcome, seen)
 	}
 	goesOn := outcome.goesOn()
-	if errors.As(verdict, new(forNow)) || goesOn && e.signer == nil {
+	if errors.As(verdict, new(forNow)) || goesOn && (e.signer == nil || e.makesGrant()) {
 		if err := seen.checkRecent(e.now); err != nil {
 			return finding{}, err
 		}

@@ -35,13 +35,7 @@ func (w *Wallet) Amend(ctx context.Context, change Change) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome, err := w.errand(s, s.steps).carryOut(ctx)
-	if err == nil && outcome.Earlier && change.Grant != nil {
-		if _, _, err = w.client.Grant(ctx, w.Address(), change.Name); errors.Is(err, ErrNoGrant) {
-			err = fmt.Errorf("%w: %q was made and has been ended; a name serves once, so choose another", ErrNoGrant, s.id)
-		}
-	}
-	return outcome, err
+	return w.errand(s, s.steps).carryOut(ctx)
 }
 
 // EndGrant revokes a grant and frees its hold, and waits until that is final. It also succeeds if another has ended the grant.
@@ -144,7 +138,7 @@ func (w *Wallet) CancelProposal(ctx context.Context, p *Proposal) (Outcome, erro
 }
 
 // SendProposal sends one that has all its signatures, and waits until its outcome is proven that firm. Anyone may, any number of times.
-// Its outcome is Pay's, or CancelOrder's if it cancels. After ErrExpired, propose the order again under the same ID.
+// Its outcome is Pay's, Amend's, or CancelOrder's if it cancels. After ErrExpired, propose the order again under the same ID.
 func (c *Client) SendProposal(ctx context.Context, p *Proposal, want Firmness) (Outcome, error) {
 	s := &subject{id: p.id, envelope: *p.Envelope(), hints: p.hints, closes: p.Envelope().Expiry}
 	if err := errors.Join(want.check(), p.gather(ctx, nil)); err != nil {

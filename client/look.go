@@ -44,6 +44,8 @@ func (c *Client) present(ctx context.Context) present {
 	return sync.OnceValue(func() nodes.Floor { return c.trust.FloorNow(ctx) })
 }
 
+func at(floor nodes.Floor) present { return func() nodes.Floor { return floor } }
+
 func (now present) check(block *chain.Header) error {
 	if checkpoint := now().Final; block.Height < checkpoint {
 		return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
@@ -52,9 +54,17 @@ func (now present) check(block *chain.Header) error {
 }
 
 // Records proves an account and the lasting records of up to 100 of its orders, or with none, all of its grants and holds.
-// The view is at least as new as the anchor's checkpoint was when it was called.
+// The view is at least as new as the anchor's checkpoint was when it was called. While the anchor is silent, it is as new as Account's figures.
 func (c *Client) Records(ctx context.Context, address chain.Key, orders ...chain.OrderKey) (*tx.View, error) {
-	route, now := "grants", c.present(ctx)
+	floor, heard := c.trust.AskFloor(ctx)
+	if !heard {
+		_, final, err := c.account(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		floor.Raise(nodes.Position{}, final.at.Height)
+	}
+	route, now := "grants", at(floor)
 	if len(orders) > 0 {
 		route = "records?orders=" + keyList(orders...)
 	}
@@ -179,7 +189,10 @@ func recordsRoute(a *tx.Authority, grants ...chain.OrderKey) string {
 
 // proveRights is lookAtRights as of the anchor's checkpoint.
 func (c *Client) proveRights(ctx context.Context, a *tx.Authority) (*sight, error) {
-	now := c.present(ctx)
+	if err := c.trust.HearAnchor(ctx); err != nil {
+		return nil, err
+	}
+	now := at(c.trust.ProvenFloor())
 	seen, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (*sight, error) {
 		seen, err := c.lookAtRights(ctx, turn, a, now)
 		if err != nil {

@@ -122,11 +122,16 @@ func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
 	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps, unblock: w.unblock}
 }
 
-// carryOut is run for a caller to whom a cancel is a failure.
+// carryOut is run for a caller to whom a cancel is a failure, and so is a grant that was made earlier and has ended.
 func (e *errand) carryOut(ctx context.Context) (Outcome, error) {
 	found, err := e.run(ctx)
 	if found.State == Cancelled {
 		err = fmt.Errorf("%w: %q", ErrCancelled, found.Key)
+	} else if found.Earlier && e.makesGrant() {
+		var seen *sight
+		if seen, err = e.client.proveRights(ctx, &tx.Authority{Account: e.order.envelope.Payer.Account, Grant: e.order.envelope.Key()}); err == nil && seen.grant.Amount == 0 {
+			err = fmt.Errorf("%w: %q was made and has been ended; a name serves once, so choose another", ErrNoGrant, found.Key)
+		}
 	}
 	return found.Outcome, err
 }

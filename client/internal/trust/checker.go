@@ -69,13 +69,20 @@ type AnchorCalls interface {
 // FloorNow adds the anchor's checkpoint to what proofs have shown. The anchor's word needs no signature
 // here, since it can only make the client ask for more. Reads must go on while the anchor is down.
 func (c *Checker) FloorNow(ctx context.Context) nodes.Floor {
-	known := c.proven.now()
+	known, _ := c.AskFloor(ctx)
+	return known
+}
+
+// AskFloor is FloorNow, and says whether the anchor has answered.
+func (c *Checker) AskFloor(ctx context.Context) (known nodes.Floor, heard bool) {
+	known = c.proven.now()
 	ctx, cancel := context.WithTimeout(ctx, c.nodes.Grace())
 	defer cancel()
-	if status, err := c.Anchor.Status(ctx); err == nil && status.ChainID == c.nodes.ChainID() {
+	status, err := c.Anchor.Status(ctx)
+	if heard = err == nil && status.ChainID == c.nodes.ChainID(); heard {
 		known.Raise(nodes.Position{Fork: status.Fork, Height: status.Checkpoint.Height}, status.Checkpoint.Height)
 	}
-	return known
+	return known, heard
 }
 
 // NoteProven raises the floor to a block whose proof has passed.

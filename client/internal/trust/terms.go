@@ -52,6 +52,19 @@ func (c *Checker) FreshTerms(ctx context.Context, cursor uint64) (*anchor.Terms,
 	return terms, nil
 }
 
+// HearAnchor waits for the anchor's signed checkpoint, and raises the floor to it.
+// An old proof holds as well as a new one, so nothing else can show that a right still stands.
+func (c *Checker) HearAnchor(ctx context.Context) error {
+	return nodes.Retry(ctx, func() error {
+		terms, err := c.FreshTerms(ctx, 0)
+		if err != nil {
+			return fmt.Errorf("the anchor: %w", err)
+		}
+		c.NoteProven(&terms.Checkpoint, true)
+		return nil
+	})
+}
+
 // losesNothing reports whether a log that has changed still has every final batch of the last terms, and its fork.
 // A restore keeps those, but may lose entries that no validator had yet, or log them anew.
 func (c *Checker) losesNothing(ctx context.Context, last, next *anchor.Terms) bool {

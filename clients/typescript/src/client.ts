@@ -278,7 +278,7 @@ export class Client {
     return retry(signal, () => chain.nodes.race(signal, (visit) => send(chain, visit, transaction, want)));
   }
 
-  /** Sends a proposal that has all its signatures. Anyone may, any number of times. It ends as pay does, or as cancel if it cancels. */
+  /** Sends a proposal that has all its signatures. Anyone may, any number of times. It ends as pay or amend does, or as cancel if it cancels. */
   async sendProposal(proposal: Proposal, want: Firmness = "final", options: CallOptions = {}): Promise<OrderOutcome> {
     checkFirmness(want);
     const [{ envelope, hints }, { steps }] = [proposal, proposal.draft];

@@ -2,7 +2,7 @@
 
 import { glance } from "./accounts.js";
 import { type Chain, type Floor, floorNow } from "./chain.js";
-import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, Refusal, Unknown, Unsettled } from "./errors.js";
+import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, NoGrant, Refusal, Unknown, Unsettled } from "./errors.js";
 import { retry, type Visit } from "./failover.js";
 import { orGiveUp } from "./http.js";
 import { type Look, look, proveRecords, type Question, routeOfGrants } from "./look.js";
@@ -11,7 +11,8 @@ import { type Key, Proposal } from "./proposal.js";
 import { haveEnded, lackOfRights, overLimit, rightsIn } from "./rights.js";
 import { send, Upload } from "./sending.js";
 import { type Hex, max, maxUint64, min } from "./shapes.js";
-import { Draft, type Steps, type Transaction } from "./transaction.js";
+import { Draft, orderKeyOf, type Steps, type Transaction } from "./transaction.js";
+import { quoted } from "./words.js";
 
 export interface SigningOptions {
   /** The most that each transaction may cost. By default that is whatever the rules say. */
@@ -123,6 +124,7 @@ export class Errand {
   }
 
   async #look(visit: Visit, task?: Pick<Task, "steps" | "onlyEnds" | "approved">): Promise<Look> {
+    const { name } = this.question;
     const seen = await look(this.chain, visit, this.question).catch((error: unknown) => {
       this.#lacksAccount ||= hasCode(error, "no_proof");
       throw hasCode(error, "not_found") ? new Refusal("not_switched_on", "it knows no transactions; upgrade the chain") : error;
@@ -130,13 +132,17 @@ export class Errand {
     // The record comes first, so that a repeat has its first outcome whatever has become of its grant.
     if (task && !seen.bar && goesOn(seen)) {
       if (task.onlyEnds && haveEnded(task.steps, seen.records)) return { ...seen, state: "paid" };
-      const { sponsor } = this.question.name;
+      const { sponsor } = name;
       if (sponsor) seen.sponsor = await proveRecords(this.chain, visit, sponsor.account, routeOfGrants(sponsor.grant));
       seen.bar = lackOfRights(this.question, task.steps, seen) ?? (task.approved && this.#outdated(task.approved, seen));
       this.#latest = seen;
     }
+    // Success must mean a grant that stood at some moment of the call. So one is signed, or found made, only on a recent proof.
+    const makesGrant = task?.steps.grant && !this.#sent;
+    if (makesGrant && seen.state === "paid" && !seen.records.grant(orderKeyOf(name)))
+      seen.bar = new NoGrant(`${quoted(name.key)} was made and has been ended; a name serves once, so choose another`);
+    if (seen.bar || makesGrant) await this.#checkRecent(seen, visit.signal);
     if (!seen.bar) return seen;
-    await this.#checkRecent(seen, visit.signal);
     throw new Halted("the order can't go on", { cause: seen.bar });
   }
 

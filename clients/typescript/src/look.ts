@@ -84,7 +84,7 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
   const former = [...new Set(name.spellings?.flatMap(seriesOf))];
   const ofID = name.made ? "" : `${listed("orders", [undated, ...former, ...ends])}&stamp=${formatKey(undated)}`;
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
-  const route = routeOfGrants(name.grant, ...ends) + ofID + ofDate;
+  const route = routeOfGrants(name.grant, question.steps?.grant && key, ...ends) + ofID + ofDate;
   const { said, covers, block, records } = await proveRecords(chain, visit, name.payer, route, name.date ? oldSpans : {});
   const found: Pick<Look, "state" | "record" | "entry"> = name.date
     ? ((await byEntry(chain, visit, question, said)) ?? byTable(question, said, covers.first))

@@ -51,7 +51,7 @@ export interface Signature {
 }
 
 /** Steps are all that an order does, ready to be signed under any envelope. */
-export interface Steps extends Pick<Step, "ends" | "control"> {
+export interface Steps extends Pick<Step, "grant" | "ends" | "control"> {
   encoded: Uint8Array[];
   paths: Hex[][];
   root: Hex;
@@ -105,8 +105,8 @@ export const cancelling = (): Steps => doing({ cancels: true });
 export function doing(...steps: Step[]): Steps {
   const total = steps.reduce((sum, { transfers = [] }) => transfers.reduce((sum, { amount }) => sum + amount, sum), 0n);
   if (total > maxUint64) throw new RangeError("the amounts add up to more than 2⁶⁴ − 1");
-  const [encoded, { ends = [], control }] = [steps.map(encodeStep), steps[0] ?? {}];
-  return { encoded, total, ends, control, ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))) };
+  const [encoded, { grant, ends = [], control }] = [steps.map(encodeStep), steps[0] ?? {}];
+  return { encoded, total, grant, ends, control, ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))) };
 }
 
 function encodeStep({ transfers = [], cancels, grant, ends = [], control }: Step, number: number): Uint8Array {

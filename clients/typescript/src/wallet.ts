@@ -4,7 +4,7 @@ import { exitOf, isExit, readAddress } from "./address.js";
 import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
 import { type Ending, Errand, type SigningOptions, type Task } from "./errand.js";
-import { Cancelled, NoFunds, NoGrant, NoOrder, Refusal } from "./errors.js";
+import { Cancelled, NoFunds, NoOrder, Refusal } from "./errors.js";
 import { newSeed, type Signer } from "./key.js";
 import type { Look, Question } from "./look.js";
 import {
@@ -112,12 +112,7 @@ export class Wallet {
   /** Makes and ends grants, or hands the account over. A repeat changes nothing, but throws NoGrant once its grant has been ended. */
   async amend(amendment: Amendment, options: PayOptions = {}): Promise<Result> {
     if (this.#right.grant) throw new TypeError("only the account's controller can make grants, or change who controls it");
-    const signal = signalOf(options);
-    const result = await this.#pay(this.#amending(amendment, controllersSpace), { ...options, signal });
-    // An outcome with no transaction rests on the record, which may be an old one.
-    if (!result.id && amendment.grant && !(await this.client.grant(this.address, result.key, { signal })))
-      throw new NoGrant(`${JSON.stringify(result.key)} was made and has been ended; a name serves once, so choose another`);
-    return result;
+    return this.#pay(this.#amending(amendment, controllersSpace), options);
   }
 
   /** Revokes a grant and frees its hold, or finds that another has. The controller may end a hold only after its end. */
