@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, control, sign, wallet, keyOf, order, terms, say } from '../lib/cluster.mjs';
-import { revoke, send, becomes, balance, openEscrow, deposit, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, keyOf, order, terms, say } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, balance, openEscrow, deposit, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s' }), [old, ...joiners] = c.nodes, [node] = joiners;
   const [alice, dealer, shop] = [0, 1, 2].map(() => keyOf(crypto.randomBytes(32))), friend = wallet(0);

@@ -1,4 +1,4 @@
-import { repro, cluster, control, call, sleep, until, say } from '../lib/cluster.mjs';
+import { repro, cluster, control, call, sleep, until, say } from '../../lib/cluster.mjs';
 repro(async () => {
   // The trigger: a block interval under a second.
   const c = cluster({ nodes: 4, members: 1, epoch: '3s', flags: ['--no-relay', '--block-interval', control ? '1s' : '200ms'] }), [good, , , late] = c.nodes;

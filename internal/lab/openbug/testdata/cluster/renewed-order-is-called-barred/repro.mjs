@@ -1,5 +1,5 @@
-import { repro, cluster, control, call, sign, wallet, order, terms, sleep, until, say } from '../lib/cluster.mjs';
-import { send, becomes, now } from '../lib/revoke.mjs';
+import { repro, cluster, control, call, sign, wallet, order, terms, sleep, until, say } from '../../lib/cluster.mjs';
+import { send, becomes, now } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 1, members: 1 }), [node] = c.nodes, [payer, shop] = [0, 1].map(wallet);
   await c.up();

@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, control, call, sign, wallet, keyOf, until, say } from '../lib/cluster.mjs';
-import { revoke, send, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, call, sign, wallet, keyOf, until, say } from '../../lib/cluster.mjs';
+import { revoke, send, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 2, standby: 1, members: 1, epoch: '3s' }), [old, node] = c.nodes, [boss, shop] = [0, 1].map(wallet), bob = keyOf(crypto.randomBytes(32));
   await c.up();

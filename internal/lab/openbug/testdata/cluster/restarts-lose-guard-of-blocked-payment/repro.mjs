@@ -1,5 +1,5 @@
-import { repro, cluster, control, call, sign, wallet, sleep, until, say } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, ready, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, call, sign, wallet, sleep, until, say } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, ready, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 10, standby: 9, members: 1, epoch: '3s' }), [old, follower, ...joiners] = c.nodes, [shop, other, ...payers] = [0, 1, 2, 3, 4, 5, 6, 7].map(wallet);
   await c.up();

@@ -1,7 +1,7 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
-import { repro, cluster, control, call, sign, wallet, sleep, until, say } from '../lib/cluster.mjs';
-import { becomes } from '../lib/revoke.mjs';
+import { repro, cluster, control, call, sign, wallet, sleep, until, say } from '../../lib/cluster.mjs';
+import { becomes } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1, epoch: '10m', flags: ['--no-relay'] }), [near, ...far] = c.nodes, [anchor] = c.members, [payer, shop] = [0, 1].map(wallet);
   const terms = () => until('terms', 30, async () => (await call(`${anchor.api}/v1/terms?challenge=${crypto.randomBytes(32).toString('hex')}`, { ms: 15000 })).json.checkpoint);

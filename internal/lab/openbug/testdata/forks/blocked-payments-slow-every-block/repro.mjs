@@ -1,6 +1,6 @@
 import fs from 'node:fs';
-import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 3, standby: 2, members: 1, epoch: '3s', wallets: 2000 }), [old, ...joiners] = c.nodes, [node] = joiners;
   await c.up();

@@ -1,6 +1,6 @@
 import fs from 'node:fs';
-import { repro, cluster, control, sign, wallet, say, sleep, until, call } from '../lib/cluster.mjs';
-import { send, told, receipt } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until, call } from '../../lib/cluster.mjs';
+import { send, told, receipt } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '15s', onExit: (p, code) => say(p.i, 'exits with', code) }), [old, ...joiners] = c.nodes, [node] = joiners, [a] = c.members;
   await c.up();

@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, say, sleep } from '../lib/cluster.mjs';
-import { revoke, send, becomes, now, told, receipt } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, now, told, receipt } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s' }), [old, ...joiners] = c.nodes, [node] = joiners;
   const alice = wallet(2), shop = wallet(3);

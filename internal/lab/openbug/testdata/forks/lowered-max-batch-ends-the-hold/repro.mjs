@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes, told, receipt } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, told, receipt } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', wallets: 3000 }), [old, ...joiners] = c.nodes, [node] = joiners;
   await c.up();

@@ -1,8 +1,8 @@
 // shelf.mjs : so many revoked payments wait behind expired nonces that nodes shelve orphans. Rivals come, and then the gaps close.
 // No rival may win, and the payments that spend shelved money must pay. It exits 10 for a bug.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes, told, now, receipt } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, told, now, receipt } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 3, standby: 2, members: 1, epoch: '3s', wallets: 2000, onExit: (p, code) => say(p.i, 'EXITS with', code) }), [old, ...joiners] = c.nodes, [node] = joiners;
   await c.up();

@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, control, sign, wallet, keyOf, order, terms, say, sleep } from '../lib/cluster.mjs';
-import { revoke, send, becomes, now, told, balance } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, keyOf, order, terms, say, sleep } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, now, told, balance } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s' }), [old, ...joiners] = c.nodes, [node] = joiners;
   const stranger = wallet(2), employer = wallet(3), newcomer = keyOf(crypto.randomBytes(32));

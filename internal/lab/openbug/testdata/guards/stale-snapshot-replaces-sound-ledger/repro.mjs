@@ -1,7 +1,7 @@
 // A validator can't read its base during one start, and its only peer has been down for long. No byte is damaged.
 // With --control that peer stays down. With --no-fault it comes back, and every read works.
 import fs from 'node:fs';
-import { binary, books, control, get, helper, listing, logOf, main, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../lib/net.mjs';
+import { binary, books, control, get, helper, listing, logOf, main, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../../lib/net.mjs';
 const four = process.argv.includes('--four');
 
 await main(async () => {

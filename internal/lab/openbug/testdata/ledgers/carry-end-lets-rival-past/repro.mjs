@@ -1,8 +1,8 @@
 // --control restarts the validator with no reboot, so no reset comes. MODE=reset brings resets with no restart.
 // RESEND=1 posts the revoked orders themselves again, in place of voids.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, now, told, ready } from '../../lib/revoke.mjs';
 const mode = process.env.MODE;
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node, , , victim] = set;

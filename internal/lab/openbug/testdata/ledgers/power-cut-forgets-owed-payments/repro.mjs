@@ -1,8 +1,8 @@
 // --control restarts the validators one at a time. MODE=kill kills them together with no reboot, so no reset comes.
 // RESEND=1 posts the revoked orders themselves again, in place of voids.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, now, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;
   const funder = wallet(1), prober = wallet(4), shop = wallet(2), payer = keyOf(crypto.randomBytes(32));

@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, until, say } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, until, say } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s' }), [old, ...joiners] = c.nodes, [node] = joiners, [boss, shop, other] = [0, 1, 2].map(wallet);
   await c.up();

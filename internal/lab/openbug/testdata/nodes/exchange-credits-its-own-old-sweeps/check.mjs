@@ -3,7 +3,7 @@
 import fs from 'node:fs';
 import path from 'node:path';
 import { execFileSync } from 'node:child_process';
-import { control, logOf, main, need, pay, repo, say, scratch, sign, sleep, start, testnet, until, wallet } from '../lib/api.mjs';
+import { control, logOf, main, need, pay, repo, say, scratch, sign, sleep, start, testnet, until, wallet } from '../../lib/api.mjs';
 
 main(async () => {
   const program = process.env.EXCHANGE ?? path.join(scratch, 'exchange'), [book, list] = ['book.json', 'addresses.csv'].map(name => path.join(scratch, name));

@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, control, sign, wallet, keyOf, order, terms, until, sleep, say } from '../lib/cluster.mjs';
-import { revoke, send, becomes, balance, receipt, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, keyOf, order, terms, until, sleep, say } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, balance, receipt, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s' }), [old, ...joiners] = c.nodes, [node] = joiners, [boss, shop, other] = [0, 1, 2].map(wallet), bob = keyOf(crypto.randomBytes(32));
   const pay = (id, to, amount) => { const o = order(bob, '', id, now()); return sign(c.chain, bob, to, amount, terms(o, 0, o.placed)); };

@@ -1,7 +1,7 @@
 // A validator leaves, its machine reboots, and it registers again. The anchor dies just after that. With --control it dies once the node votes.
 import fs from 'node:fs';
 import tcp from 'node:net';
-import { control, edit, get, main, pays, say, sleep, start, stop, testnet, until, voting } from '../lib/net.mjs';
+import { control, edit, get, main, pays, say, sleep, start, stop, testnet, until, voting } from '../../lib/net.mjs';
 
 await main(async () => {
   const net = await testnet(5, 0, '--epoch', '10m', '--block-interval', '200ms'), [a, b] = net.nodes, back = net.nodes[4];

@@ -1,6 +1,6 @@
 // All of a validator's syncs stall, as on a hung volume. Its open stream and waits must end, or be marked. Control: no sync is slow.
 import http from 'node:http';
-import { control, main, need, pay, say, sign, sleep, stallSyncs, testnet, trickle, until, wallet } from '../lib/api.mjs';
+import { control, main, need, pay, say, sign, sleep, stallSyncs, testnet, trickle, until, wallet } from '../../lib/api.mjs';
 
 main(async () => {
   const net = testnet({ validators: 4, interval: '1s', epoch: '10m' }), [validator] = net.nodes, node = net.nodes[3], shop = wallet(151);

@@ -1,5 +1,5 @@
-import { bug, cli, control, main, must, right, testnet, until } from '../lib/rig.mjs';
-import { operator } from '../lib/ops.mjs';
+import { bug, cli, control, main, must, right, testnet, until } from '../../lib/machines.mjs';
+import { operator } from '../../lib/ops.mjs';
 main(async () => {
   const net = await testnet({ members: 1, flags: ['--epoch', '128s'] });
   await net.start();

@@ -1,6 +1,6 @@
-import { WORK, all, bug, call, control, copy, main, right, say, sleep, until, wipe, within } from '../lib/rig.mjs';
-import { newNode, reaches, receipt, replaceKey, sign, wallet, well } from '../lib/ops.mjs';
-import { age, earlyNet } from '../lib/aged.mjs';
+import { WORK, all, bug, call, control, copy, main, right, say, sleep, until, wipe, within } from '../../lib/machines.mjs';
+import { newNode, reaches, receipt, replaceKey, sign, wallet, well } from '../../lib/ops.mjs';
+import { age, earlyNet } from '../../lib/aged.mjs';
 main(async () => {
   const net = await earlyNet({ nodes: 2 }), [anchor] = net.members, [validator, archive] = net.nodes, backup = WORK + '/backup';
   archive.set('keep', true);

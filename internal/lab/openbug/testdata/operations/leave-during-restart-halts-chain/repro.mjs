@@ -1,5 +1,5 @@
-import { bug, control, main, right, say, sleep, testnet } from '../lib/rig.mjs';
-import { register } from '../lib/ops.mjs';
+import { bug, control, main, right, say, sleep, testnet } from '../../lib/machines.mjs';
+import { register } from '../../lib/ops.mjs';
 main(async () => {
   const net = await testnet({ members: 1, nodes: 7, flags: ['--epoch', '10s'] }), leaver = net.nodes[4];
   await net.start();

@@ -1,5 +1,5 @@
-import { WORK, all, bug, call, control, copy, main, right, say, sleep, testnet, wipe } from '../lib/rig.mjs';
-import { Load, join, leave, newNode, replaceKey } from '../lib/ops.mjs';
+import { WORK, all, bug, call, control, copy, main, right, say, sleep, testnet, wipe } from '../../lib/machines.mjs';
+import { Load, join, leave, newNode, replaceKey } from '../../lib/ops.mjs';
 main(async () => {
   const net = await testnet({ members: 1, flags: ['--block-interval', '300ms'] }), [anchor] = net.members, backup = WORK + '/backup';
   await net.start();

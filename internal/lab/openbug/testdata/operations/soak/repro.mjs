@@ -1,7 +1,7 @@
 // Follows the manual's procedures in a random sequence, under load. Takes SEED, SECONDS_TO_RUN, ONLY (a pattern) OLD (a released program to upgrade from) and AGED (1 or 3 members).
-import { WORK, all, bug, cli, control, copy, exec, fs, main, must, newKey, now, right, say, sleep, testnet, until, urls, use, wipe, within, challenge } from '../lib/rig.mjs';
-import { age, earlyNet } from '../lib/aged.mjs';
-import * as o from '../lib/ops.mjs';
+import { WORK, all, bug, cli, control, copy, exec, fs, main, must, newKey, now, right, say, sleep, testnet, until, urls, use, wipe, within, challenge } from '../../lib/machines.mjs';
+import { age, earlyNet } from '../../lib/aged.mjs';
+import * as o from '../../lib/ops.mjs';
 let seed = +(process.env.SEED ?? 1) * 7919;
 const rand = n => (seed = seed * 48271 % 2147483647) % n, any = list => list[rand(list.length)], OLD = process.env.OLD, name = n => n.home.split('/').pop();
 main(async () => {

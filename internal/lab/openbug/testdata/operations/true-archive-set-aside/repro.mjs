@@ -1,5 +1,5 @@
-import { WORK, all, bug, control, copy, fs, main, right, say, sleep, testnet, until, wipe, within } from '../lib/rig.mjs';
-import { Load, receipt, replaceKey, validators } from '../lib/ops.mjs';
+import { WORK, all, bug, control, copy, fs, main, right, say, sleep, testnet, until, wipe, within } from '../../lib/machines.mjs';
+import { Load, receipt, replaceKey, validators } from '../../lib/ops.mjs';
 main(async () => {
   const net = await testnet({ members: 1, nodes: 5, flags: ['--standby', 1, '--snapshot-every', 8, '--block-interval', '300ms', '--epoch', '5s'] });
   const [anchor] = net.members, archive = net.nodes[4], backup = WORK + '/backup';

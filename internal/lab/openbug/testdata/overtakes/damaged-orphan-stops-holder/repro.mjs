@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, sleep, until } from '../lib/cluster.mjs';
-import { send, becomes } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until } from '../../lib/cluster.mjs';
+import { send, becomes } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 3, members: 1, epoch: '3s' }), [holder, peer, joiner] = c.nodes;
   await c.up();

@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { becomes } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { becomes } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1, epoch: '3s', wallets: 2000, flags: ['--max-batch', 400] }), [node] = c.nodes, url = node.api + '/v1/payments';
   await c.up();

@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, sleep, until } from '../lib/cluster.mjs';
-import { send } from '../lib/revoke.mjs';
-import { enact, rules, show } from '../lib/rules.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until } from '../../lib/cluster.mjs';
+import { send } from '../../lib/revoke.mjs';
+import { enact, rules, show } from '../../lib/rules.mjs';
 const sender = wallet(0);
 repro(async () => {
   const c = cluster({ nodes: 5, members: 1, epoch: '3s' }), [node] = c.nodes, [anchor] = c.members;

@@ -1,7 +1,7 @@
 // An archive is down under load, while validators that retain little restart in turn. It must end with no gap.
 import { execFileSync } from 'node:child_process'; import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { receipt, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { receipt, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 1, members: 1, epoch: '3s', flags: ['--block-interval', '100ms', '--snapshot-every', 16], tune: (i, s) => s.replace("'2GiB'", "'1MiB'").replace('keep = false', `keep = ${i == 4}`) }), a = c.nodes[4];
   for (const n of c.nodes) { fs.mkdirSync(n.home + '/data', { recursive: true }); execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=200m,mode=700', 'x', n.home + '/data']); }

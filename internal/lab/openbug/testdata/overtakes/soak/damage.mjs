@@ -1,7 +1,7 @@
 // One bit of a stored batch flips in a running node. Modes: read, follower, peer, carry, revoke.
-import { repro, cluster, control, sign, wallet, say, sleep, until, call } from '../lib/cluster.mjs';
-import { send, receipt, becomes } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until, call } from '../../lib/cluster.mjs';
+import { send, receipt, becomes } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 const mode = process.argv[2];
 repro(async () => {
   const wrong = [], rev = mode == 'revoke', c = cluster({ nodes: 5, standby: rev ? 3 : 1, members: 1, epoch: '3s', onExit: p => wrong.push(`node ${p.i} exited at ${process.uptime()}: ${logOf(c, p).slice(-4).join('\n')}`) }), n = c.nodes[mode == 'follower' ? 4 : 0];

@@ -1,6 +1,6 @@
 // A burst through a follower, with newer rivals. Each accepted nonce must be used, and no older rival may enter well after the newer was accepted.
-import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { receipt } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { receipt } from '../../lib/revoke.mjs';
 const mode = process.argv[2];
 repro(async () => {
   const c = cluster({ nodes: 6, standby: 2, members: 1, epoch: '3s', wallets: 2000, flags: ['--max-batch', 400] }), f = c.nodes[mode == 'relay' || mode == 'direct' ? 0 : 5];

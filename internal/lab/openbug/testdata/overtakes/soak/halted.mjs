@@ -1,7 +1,7 @@
 // The quorum needs a validator whose snapshots and copies are all damaged, and newer than those that its peers offer.
 import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep } from '../lib/cluster.mjs';
-import { send } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep } from '../../lib/cluster.mjs';
+import { send } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1, epoch: '3s', flags: ['--block-interval', '200ms', '--snapshot-every', 64], tune: (i, s) => i == 2 ? s.replace('snapshot_every = 64', 'snapshot_every = 4') : s }), n = c.nodes[2], w = wallet(0);
   await c.up();

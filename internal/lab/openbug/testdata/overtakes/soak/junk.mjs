@@ -1,7 +1,7 @@
 // Stuck payments (gap, overdraft or none) wait at a follower, while others pay through it and validators restart.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { becomes, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { becomes, ready } from '../../lib/revoke.mjs';
 const mode = process.argv[2];
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 1, members: 1, epoch: '3s', wallets: 9000, flags: ['--max-batch', 1000] }), f = c.nodes[4];

@@ -1,6 +1,6 @@
 // Random changes with random notices, under kills and resets. Each payment's fee must be one that the dates allow. Run: KESTREL=... node rules.mjs SECONDS
-import { repro, cluster, sign, wallet, say, sleep, until, call } from '../lib/cluster.mjs';
-import { enact, rules, show } from '../lib/rules.mjs';
+import { repro, cluster, sign, wallet, say, sleep, until, call } from '../../lib/cluster.mjs';
+import { enact, rules, show } from '../../lib/rules.mjs';
 import fs from 'node:fs';
 const R = n => Math.floor(Math.random() * n);
 const sender = wallet(0);

@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // Pages through accounts in Go and TypeScript at mixes of honest nodes, under load, and compares with the archive's raw list.
 // Nodes: p pruned, l pruned and 4 s behind the anchor, f keeps all, a archive, o the program in $OLD, d down, h paused.
-import('../lib/rig.mjs').then(({ repro, testnet, typescript, say, fs, wallet, sign, call, cli, sleep, brief, goTool, exec }) => repro(async () => {
+import('../../lib/rig.mjs').then(({ repro, testnet, typescript, say, fs, wallet, sign, call, cli, sleep, brief, goTool, exec }) => repro(async () => {
   const cp = await import('node:child_process'), tool = await goTool('subscriber'), SECS = +process.env.SECS || 60;
   const ts = await typescript(), net = await testnet({ standby: 3, flags: ['--block-interval', '300ms', '--snapshot-every', 32] });
   const [p, l, f, q, a, o, h] = net.nodes;

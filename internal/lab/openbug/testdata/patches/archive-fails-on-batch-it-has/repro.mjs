@@ -1,7 +1,7 @@
 import { execFileSync } from 'node:child_process'; import fs from 'node:fs';
-import { repro, cluster, control, sign, wallet, say, sleep, call, until, bytes, BULK } from '../lib/cluster.mjs';
-import { send, receipt, told, becomes } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, call, until, bytes, BULK } from '../../lib/cluster.mjs';
+import { send, receipt, told, becomes } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 repro(async () => {
   const c = cluster({ nodes: 2, standby: 1, members: 1, epoch: '128s', flags: ['--block-interval', '100ms', '--snapshot-every', 16], tune: (i, s) => i ? s.replace('keep = false', 'keep = true') : s.replace("'2GiB'", "'64KiB'") }), [n, archive] = c.nodes;
   fs.mkdirSync(n.home + '/data', { recursive: true }); execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=64m,mode=700', 'x', n.home + '/data']); // for small files of batches

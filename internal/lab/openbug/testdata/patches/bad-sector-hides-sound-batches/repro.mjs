@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, sleep, call, bytes, BULK, until } from '../lib/cluster.mjs';
-import { send, receipt, revoke, told, becomes, ready } from '../lib/revoke.mjs';
-import { badSector, zeroSector, logOf } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, call, bytes, BULK, until } from '../../lib/cluster.mjs';
+import { send, receipt, revoke, told, becomes, ready } from '../../lib/revoke.mjs';
+import { badSector, zeroSector, logOf } from '../../lib/damage.mjs';
 repro(async () => {
   const c = cluster({ nodes: 3, standby: 2, members: 1, epoch: '3s' }), [holder, ...joiners] = c.nodes, payer = wallet(10), ps = [];
   await c.up();

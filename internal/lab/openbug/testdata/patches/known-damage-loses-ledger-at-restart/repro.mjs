@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, sleep, call, until } from '../lib/cluster.mjs';
-import { send, receipt, told } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, call, until } from '../../lib/cluster.mjs';
+import { send, receipt, told } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 repro(async () => {
   const c = cluster({ nodes: 1, members: 1, epoch: '128s' }), [n] = c.nodes, pay = i => sign(c.chain, wallet(i), wallet(20), 1);
   await c.up();

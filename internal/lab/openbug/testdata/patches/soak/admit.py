@@ -1,7 +1,7 @@
 """admit, with API keys, during changes of leader, and with a validator that reads the anchor through its peers."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from ops import *
 
 

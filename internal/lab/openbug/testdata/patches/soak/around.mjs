@@ -1,7 +1,7 @@
 // The only holder returns with damage in records that hold no revoked payment. Arguments: batches between snapshots, and the records, counted from the first revoked payment's or "last".
 import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, until } from '../lib/cluster.mjs';
-import { send, receipt, revoke, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, until } from '../../lib/cluster.mjs';
+import { send, receipt, revoke, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 3, standby: 2, members: 1, epoch: '3s', flags: ['--snapshot-every', process.argv[2]] }), [holder, ...joiners] = c.nodes, ps = [];
   await c.up();

@@ -1,7 +1,7 @@
 // The only holder of large orphans returns on a link of so many kbit/s. New payments may be held for 35 s in all.
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, say, sleep, call, until, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, until, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, told } from '../../lib/revoke.mjs';
 const [kbit, lots, seconds = 200] = process.argv.slice(2).map(Number);
 repro(async () => {
   const c = cluster({ nodes: 4, standby: 3, members: 1, epoch: '3s', wallets: 1100 }), [old, ...set] = c.nodes, shop = wallet(2), crowd = Array.from({ length: 1000 }, (_, i) => wallet(100 + i)), payer = wallet(5);

@@ -1,5 +1,5 @@
 // Cuts part of a tree off, one way or both. No follower may claim to be current without the blocks of 5 s ago, and all must return.
-import { repro, cluster, say, sleep, call, until } from '../lib/cluster.mjs';
+import { repro, cluster, say, sleep, call, until } from '../../lib/cluster.mjs';
 repro(async () => {
   const c = cluster({ nodes: 12, standby: 8, members: 1, epoch: '128s' }), vs = c.nodes.slice(0, 4), fs = c.nodes.slice(4), seen = [], wrong = [], some = l => l.filter(() => Math.random() < 0.5);
   await c.up();

@@ -1,7 +1,7 @@
 // An archive stays down while its hold outgrows small disks. No node may refuse payments, fill its disk or exit.
 import { execFileSync } from 'node:child_process'; import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, call, bytes, BULK } from '../lib/cluster.mjs';
-import { logOf } from '../lib/damage.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { logOf } from '../../lib/damage.mjs';
 repro(async () => {
   const wrong = [], c = cluster({ nodes: 3, standby: 1, members: 1, epoch: '128s', wallets: +process.argv[3], flags: ['--block-interval', '250ms', '--snapshot-every', process.argv[2]], tune: (i, s) => s.replace("'2GiB'", "'1MiB'").replace('keep = false', `keep = ${i == 2}`), onExit: p => wrong.push('exit ' + p.i) }), [n, m, a] = c.nodes;
   for (const n of c.nodes) { fs.mkdirSync(n.home + '/data', { recursive: true }); execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=48m,mode=700', 'x', n.home + '/data']); }

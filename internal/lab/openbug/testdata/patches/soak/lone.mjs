@@ -1,7 +1,7 @@
 // The only validator restarts with a damaged batch. Arguments: which of five payments, final or committed, and whether a follower has it (up, late or none).
-import { repro, cluster, sign, wallet, say, sleep, call } from '../lib/cluster.mjs';
-import { send, receipt, told } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call } from '../../lib/cluster.mjs';
+import { send, receipt, told } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 const [which, firm, follower] = process.argv.slice(2);
 repro(async () => {
   const c = cluster({ nodes: 2, standby: 1, members: 1, epoch: '128s', onExit: p => say('EXIT', p.i, logOf(c, p).at(-1)) }), [n, f] = c.nodes, ps = [];

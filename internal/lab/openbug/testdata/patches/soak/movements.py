@@ -1,7 +1,7 @@
 """The list of movements must be the same before a gap and after it is filled, whoever leads."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from aged import *
 
 

@@ -1,7 +1,7 @@
 // Five payments of five senders are revoked, and a bit flips at their holders while those are down. Argument: each holder's damaged payments, as "2" or "1/3".
-import { repro, cluster, sign, wallet, say, sleep, call } from '../lib/cluster.mjs';
-import { send, receipt, revoke, told, ready } from '../lib/revoke.mjs';
-import { spoil, logOf } from '../lib/damage.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call } from '../../lib/cluster.mjs';
+import { send, receipt, revoke, told, ready } from '../../lib/revoke.mjs';
+import { spoil, logOf } from '../../lib/damage.mjs';
 const plan = process.argv[2].split('/').map(s => [...s].filter(x => x != '-').map(Number)), H = plan.length;
 repro(async () => {
   const c = cluster({ nodes: H + 2, standby: H + 1, members: 1, epoch: '3s', onExit: p => say('EXIT', p.i, logOf(c, p).at(-1)) }), holders = c.nodes.slice(0, H), joiners = c.nodes.slice(H), ps = [];

@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, call } from '../lib/cluster.mjs';
-import { send, ready, becomes } from '../lib/revoke.mjs';
-import { spoil } from '../lib/damage.mjs';
+import { repro, cluster, control, sign, wallet, say, call } from '../../lib/cluster.mjs';
+import { send, ready, becomes } from '../../lib/revoke.mjs';
+import { spoil } from '../../lib/damage.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1 }), [n, sound] = c.nodes, payer = wallet(0), shop = wallet(1), paid = [];
   await c.up();

@@ -1,7 +1,7 @@
 // Load, kills, pauses, cuts and resets, while bytes rot in the files of batches. Arguments: seconds, batches between snapshots, retain, and "all" to spare no node.
 import { execFileSync } from 'node:child_process'; import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../lib/cluster.mjs';
-import { logOf } from '../lib/damage.mjs';
+import { repro, cluster, sign, wallet, say, sleep, until, call, bytes, BULK } from '../../lib/cluster.mjs';
+import { logOf } from '../../lib/damage.mjs';
 const [seconds, every, retain, all] = process.argv.slice(2), rnd = n => Math.floor(Math.random() * n), pick = l => l[rnd(l.length)];
 repro(async () => {
   const wrong = new Map(), bad = (k, ...m) => { wrong.set(k, (wrong.get(k) ?? 0) + 1); if (wrong.get(k) < 4) say('WRONG', k, ...m); }, counts = {}, count = k => counts[k] = (counts[k] ?? 0) + 1;

@@ -3,7 +3,7 @@ import crypto from 'node:crypto';
 import fs from 'node:fs';
 import http from 'node:http';
 import { execFileSync, spawn } from 'node:child_process';
-import { call, H, keyOf, sha, sleep, until, say } from '../../repairs/lib/cluster.mjs';
+import { call, H, keyOf, sha, sleep, until, say } from '../../lib/cluster.mjs';
 export { call, sleep, until, say };
 export const { OLD, KESTREL: NEW, DIR: dir } = process.env, port = +process.env.PORT;
 export const chance = p => Math.random() < p, pick = a => a[Math.floor(Math.random() * a.length)], tally = {}, count = what => tally[what] = (tally[what] ?? 0) + 1;

@@ -1,6 +1,6 @@
 // Pays one list of debts from four wallets on each key, under faults, and judges by the archive's rows. A debt's reference is its number.
 import fs from 'node:fs';
-import { wallet } from '../../repairs/lib/cluster.mjs';
+import { wallet } from '../../lib/cluster.mjs';
 import { OLD, NEW, anchor, archive, call, chance, count, dir, faults, genesis, nodes, pick, roll, run, say, sleep, tally, up, urls, weather } from './chain.mjs';
 
 const payees = Array.from({ length: 20 }, (_, i) => wallet(30 + i).address), debts = [], wrong = [], log = fs.openSync(dir + '/calls.log', 'w'), now = () => Math.floor(Date.now() / 1000);

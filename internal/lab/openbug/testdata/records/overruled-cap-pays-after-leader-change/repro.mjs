@@ -1,6 +1,6 @@
-import { repro, cluster, sign, wallet, exitOf, say, sleep, call } from '../lib/cluster.mjs';
-import { send, openEscrow } from '../lib/revoke.mjs';
-import { slowDisks, overrule, loseLeader, steps, rules } from '../lib/overruled.mjs';
+import { repro, cluster, sign, wallet, exitOf, say, sleep, call } from '../../lib/cluster.mjs';
+import { send, openEscrow } from '../../lib/revoke.mjs';
+import { slowDisks, overrule, loseLeader, steps, rules } from '../../lib/overruled.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 3, epoch: '60s' }), [node] = c.nodes, carol = wallet(0);
   slowDisks(c); await c.up(); await openEscrow(c); await c.enact('max_outflow=1000');

@@ -1,5 +1,5 @@
-import { repro, cluster, say, sleep } from '../lib/cluster.mjs';
-import { slowDisks, overrule, loseLeader, steps, log } from '../lib/overruled.mjs';
+import { repro, cluster, say, sleep } from '../../lib/cluster.mjs';
+import { slowDisks, overrule, loseLeader, steps, log } from '../../lib/overruled.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 3, epoch: '1s', flags: ['--block-interval', '900ms'] }); // so that an epoch ends during any election
   slowDisks(c); await c.up();

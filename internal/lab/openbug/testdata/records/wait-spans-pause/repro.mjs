@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, order, terms, say, call, sleep, until } from '../lib/cluster.mjs';
-import { send, now, ready } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, order, terms, say, call, sleep, until } from '../../lib/cluster.mjs';
+import { send, now, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 1, members: 1, epoch: '60s' }), [good] = c.nodes, wrong = [];
   await c.up();

@@ -1,6 +1,6 @@
-import { repro, cluster, control, sign, wallet, say, sleep, until } from '../lib/cluster.mjs';
-import { send } from '../lib/revoke.mjs';
-import { enact, show } from '../lib/rules.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep, until } from '../../lib/cluster.mjs';
+import { send } from '../../lib/revoke.mjs';
+import { enact, show } from '../../lib/rules.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, members: 1, epoch: '3s' }), [large, node] = c.nodes, payer = wallet(2);
   const fee = async () => +(await send(node, sign(c.chain, payer, wallet(3), 1), 'final')).fee;

@@ -1,5 +1,5 @@
 // A burst on a ring of seven. It finds the longest wait for a block. --control keeps all links.
-import { repro, cluster, control, call, say, sleep } from '../lib/cluster.mjs';
+import { repro, cluster, control, call, say, sleep } from '../../lib/cluster.mjs';
 repro(async () => {
   const c = cluster({ wallets: 256, nodes: 10, standby: 3, members: 1, epoch: '3s', flags: ['--uneven', '--block-interval', '500ms'] }), { nodes } = c;
   await c.up();

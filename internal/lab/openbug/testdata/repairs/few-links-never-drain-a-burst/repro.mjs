@@ -1,5 +1,5 @@
 // A burst of load from few wallets, and then only resends. It prints how the backlog drains. --control keeps all links.
-import { repro, cluster, control, call, say, sleep } from '../lib/cluster.mjs';
+import { repro, cluster, control, call, say, sleep } from '../../lib/cluster.mjs';
 repro(async () => {
   const { RATE = 30000, FOR = 20, DRAIN = 60 } = process.env;
   const c = cluster({ wallets: 256, nodes: 10, standby: 3, members: 1, epoch: '3s', flags: ['--uneven', '--block-interval', '500ms'] }), { nodes } = c;

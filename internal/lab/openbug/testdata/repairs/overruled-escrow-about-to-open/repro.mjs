@@ -1,6 +1,6 @@
-import { repro, cluster, control, call, wallet, say, sleep } from '../lib/cluster.mjs';
-import { now } from '../lib/revoke.mjs';
-import { enact, show } from '../lib/rules.mjs';
+import { repro, cluster, control, call, wallet, say, sleep } from '../../lib/cluster.mjs';
+import { now } from '../../lib/revoke.mjs';
+import { enact, show } from '../../lib/rules.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1, epoch: '3s' });
   await c.up();

@@ -1,5 +1,5 @@
-import { repro, cluster, control, sign, wallet, say, sleep } from '../lib/cluster.mjs';
-import { revoke, send, receipt, becomes, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, control, sign, wallet, say, sleep } from '../../lib/cluster.mjs';
+import { revoke, send, receipt, becomes, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 6, standby: 5, members: 1, epoch: '3s' }), [first, second, ...last] = c.nodes, [node] = last;
   const stranger = wallet(2), shop = wallet(3), other = wallet(4), pay = (...terms) => sign(c.chain, ...terms);

@@ -1,4 +1,4 @@
-import { repro, cluster, control, say, sleep, until } from '../lib/cluster.mjs';
+import { repro, cluster, control, say, sleep, until } from '../../lib/cluster.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, members: 1, epoch: '60s' }), dead = c.nodes.slice(2);
   c.members[0].slow = control ? 0 : +(process.env.SYNC_MS ?? 1100);

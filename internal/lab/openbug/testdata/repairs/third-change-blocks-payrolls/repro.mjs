@@ -1,8 +1,8 @@
 import crypto from 'node:crypto';
 import fs from 'node:fs';
-import { repro, cluster, control, sign, wallet, keyOf, say } from '../lib/cluster.mjs';
-import { send } from '../lib/revoke.mjs';
-import { enact } from '../lib/rules.mjs';
+import { repro, cluster, control, sign, wallet, keyOf, say } from '../../lib/cluster.mjs';
+import { send } from '../../lib/revoke.mjs';
+import { enact } from '../../lib/rules.mjs';
 repro(async () => {
   const c = cluster({ nodes: 4, members: 1, epoch: '3s' }), [node] = c.nodes;
   await c.up();

@@ -2,7 +2,7 @@
 import os, sys, random, glob
 sys.dont_write_bytecode = True
 HERE = os.path.dirname(os.path.abspath(__file__))
-sys.path.insert(0, os.path.join(HERE, "..", "lib"))
+sys.path.insert(0, os.path.join(HERE, "..", "..", "lib"))
 from ops import *
 N, LOG, HOW, R = int(sys.argv[1]), sys.argv[2], sys.argv[3], random.Random(int(sys.argv[4]))
 
@@ -45,7 +45,7 @@ def check():
         size = os.path.getsize(f)
         at = size - R.randrange(1, 3000) if held else R.randrange(4096, size)
         if HOW == 'sector':
-            spawn('sector', sys.executable, HERE + '/../lib/sector.py', f, str(at // 4096 * 4096)); mounts.append(os.path.abspath(f)); time.sleep(2)
+            spawn('sector', sys.executable, HERE + '/../../lib/sector.py', f, str(at // 4096 * 4096)); mounts.append(os.path.abspath(f)); time.sleep(2)
         else:
             with open(f, 'r+b') as o:
                 o.seek(at); was = o.read(1 if HOW == 'bit' else 4096); o.seek(at); o.write(bytes([was[0] ^ 1]) if HOW == 'bit' else bytes(len(was)))

@@ -1,7 +1,7 @@
 """grants.py MEMBERS [wrong]: deposits in a mixed group, and grants through the upgrade and through restores of old backups."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from ops import *
 OLD = last_release()
 

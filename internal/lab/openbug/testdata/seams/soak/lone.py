@@ -1,7 +1,7 @@
 """lone.py tail|block NODES: damage that no peer can make good, on a chain that has a snapshot."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from history import *
 
 

@@ -1,7 +1,7 @@
 """roster.py new|old DELAY: restores a backup from before two members were replaced, DELAY seconds before or after two new homes."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from ops import *
 FIRST, DELAY = last_release() if sys.argv[1] == 'old' else None, int(sys.argv[2])
 

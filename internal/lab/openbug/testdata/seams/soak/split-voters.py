@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from upgraded import *
 
 LEAD, RESTORE = int(os.environ.get('LEAD', 110)), '--restore' in sys.argv

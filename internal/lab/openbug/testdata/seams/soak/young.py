@@ -1,7 +1,7 @@
 """young.py NODES DAMAGED EVERY: after a registration and a reset, a bad bit in some nodes' copies of the anchor's log."""
 import os, sys
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "..", "lib"))
 from history import *
 N, DAMAGED, EVERY = map(int, sys.argv[1:4])
 

@@ -1,7 +1,7 @@
 // MODE=fee has the revived payment's fee cover an order of the fee account.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, openEscrow, deposit, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, openEscrow, deposit, now, told } from '../../lib/revoke.mjs';
 const env = process.env, fresh = () => keyOf(crypto.randomBytes(32));
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;

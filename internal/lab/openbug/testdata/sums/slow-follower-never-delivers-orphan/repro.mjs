@@ -1,8 +1,8 @@
 // The only holder that returns is a follower with an uplink of 1 Mbit/s. With --control the old validator returns instead, on the same uplink.
 import fs from 'node:fs';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, say, sleep, call, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, told } from '../../lib/revoke.mjs';
 const env = process.env, tc = line => `${execFileSync('tc', line.split(' '))}`;
 repro(async () => {
   execFileSync('ip', ['link', 'set', 'lo', 'mtu', '1500', 'gso_max_size', '1500', 'gso_max_segs', '1']);

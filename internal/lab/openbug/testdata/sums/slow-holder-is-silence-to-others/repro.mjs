@@ -2,8 +2,8 @@
 // With FOLLOWER=1 nothing is cut, and the holder that returns is a follower. SET is the number of validators.
 import crypto from 'node:crypto';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, told } from '../../lib/revoke.mjs';
 const env = process.env, tc = line => execFileSync('tc', line.split(' '));
 repro(async () => {
   execFileSync('ip', ['link', 'set', 'lo', 'mtu', '1500', 'gso_max_size', '1500', 'gso_max_segs', '1']);

@@ -1,8 +1,8 @@
 // The only holder of a blocked payment restarts on a starved core, and must never say may_stop. STARTS and NICE vary that.
 import { spawn } from 'node:child_process';
 import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, call, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;
   const friend = wallet(0), payer = wallet(1), shop = wallet(2); await c.up();

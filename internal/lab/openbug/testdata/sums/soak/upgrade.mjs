@@ -3,8 +3,8 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 // GAP=1 also funds each group from behind a nonce that expires, and is signed again later. FAULTS=1 adds restarts and a second reset.
 // KNOWN=0 leaves out conversions and stops that can't pay their fee. BEFORE and AFTER are rules to enact on either side of the reset.
 // Each group's story follows from SEED, so that two releases can be compared. DUMP names a file for every outcome. STAY=1 never upgrades.

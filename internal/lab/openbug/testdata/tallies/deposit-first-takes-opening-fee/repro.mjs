@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, openEscrow, deposit, balance, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, openEscrow, deposit, balance, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes;
   const friend = wallet(0), treasury = wallet(2), fees = wallet(3), fresh = () => keyOf(crypto.randomBytes(32)), customer = fresh();

@@ -1,6 +1,6 @@
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, control } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, now, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, control } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, now, told } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;
   const friend = wallet(0), funder = wallet(1), shop = wallet(2), payer = keyOf(crypto.randomBytes(32));

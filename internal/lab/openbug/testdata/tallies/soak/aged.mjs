@@ -3,8 +3,8 @@
 // STAGES gives each era's releases: old, mixed, members (new, with old nodes), nodes (new, with old members), new, or switch (to protocol 8).
 import fs from 'node:fs';
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, exitOf, call, until } from '../lib/cluster.mjs';
-import { send, post, becomes, receipt, openEscrow, deposit, now, told, ready, balance } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, exitOf, call, until } from '../../lib/cluster.mjs';
+import { send, post, becomes, receipt, openEscrow, deposit, now, told, ready, balance } from '../../lib/revoke.mjs';
 const R = Math.random, pick = a => a[Math.floor(R() * a.length)], env = process.env;
 repro(async () => {
   const wrong = [], bad = (...w) => { wrong.push(w); say('WRONG', ...w); }, tail = p => fs.readFileSync(`${c.dir}/${p.i}.log`, 'utf8').slice(-1500);

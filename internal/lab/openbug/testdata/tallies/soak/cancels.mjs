@@ -1,8 +1,8 @@
 // cancels.mjs [SECONDS] : P7 and P8 under faults. Payments wait behind a gap, and get a void or a newer rival while all is well.
 // Seconds later come the faults, and each gap closes at a random moment. The loser must not pay, nor the account stick.
 import fs from 'node:fs';
-import { repro, cluster, sign, wallet, say, sleep, call, until } from '../lib/cluster.mjs';
-import { post, receipt, ready, told } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, until } from '../../lib/cluster.mjs';
+import { post, receipt, ready, told } from '../../lib/revoke.mjs';
 const env = process.env, R = Math.random, pick = a => a[Math.floor(R() * a.length)], shuffled = a => [...a].sort(() => R() - .5);
 repro(async () => {
   const F = +(env.FOLLOWERS ?? 3), c = cluster({ nodes: 4 + F, standby: F, members: 1, epoch: '3s', wallets: 6000, flags: ['--block-interval', '500ms', ...env.FLAGS?.split(' ') ?? []] });

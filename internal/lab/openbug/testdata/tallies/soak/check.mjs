@@ -2,7 +2,7 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import readline from 'node:readline';
-import { H, ZERO, sha, idOf, kindOf, pair, exitOf, depositEntry, blockHash } from '../lib/cluster.mjs';
+import { H, ZERO, sha, idOf, kindOf, pair, exitOf, depositEntry, blockHash } from '../../lib/cluster.mjs';
 
 export async function read(file) { const all = []; for await (const l of readline.createInterface({ input: fs.createReadStream(file) })) if (l) all.push(JSON.parse(l)); return all; }
 export function check(record) {

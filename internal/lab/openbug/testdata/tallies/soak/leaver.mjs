@@ -1,6 +1,6 @@
 // leaver.mjs : restarts the only holder of a blocked payment, which must never say may_stop. ALL=1 or power restarts every node, and RESET=1 adds a reset first.
-import { repro, cluster, sign, wallet, say, sleep, call, until, control } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, say, sleep, call, until, control } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;
   const friend = wallet(0), payer = wallet(1), shop = wallet(2); await c.up();

@@ -2,7 +2,7 @@
 // MEMBERS is the anchor's size (1), VALIDATORS the set's (4) and RATE the payments a second (150). SIGNERS=1 gives each validator a signer, and the first a standby.
 import fs from 'node:fs';
 import crypto from 'node:crypto';
-import { cluster, repro, call, sleep, sign, wallet, until, say, draws, blockHash } from '../lib/cluster.mjs';
+import { cluster, repro, call, sleep, sign, wallet, until, say, draws, blockHash } from '../../lib/cluster.mjs';
 const env = process.env, [seconds, seed] = process.argv.slice(2).map(Number), size = +(env.MEMBERS ?? 1), count = +(env.VALIDATORS ?? 4), rate = +(env.RATE ?? 150);
 const draw = draws(seed), pick = a => a[Math.floor(draw() * a.length)], upTo = ms => sleep(draw() * ms), shuffled = a => a.map(x => [draw(), x]).sort((x, y) => x[0] - y[0]).map(x => x[1]);
 

@@ -2,8 +2,8 @@
 import fs from 'node:fs';
 import crypto from 'node:crypto';
 import { execFileSync, spawn } from 'node:child_process';
-import { cluster, isolate, call, stream, sleep, sign, wallet, keyOf, until, idOf, sha, bytes, BULK, draws } from '../lib/cluster.mjs';
-import { tap } from '../lib/tap.mjs';
+import { cluster, isolate, call, stream, sleep, sign, wallet, keyOf, until, idOf, sha, bytes, BULK, draws } from '../../lib/cluster.mjs';
+import { tap } from '../../lib/tap.mjs';
 import { wallets } from './wallets.mjs';
 import { money } from './money.mjs';
 isolate();

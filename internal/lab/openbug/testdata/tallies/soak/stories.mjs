@@ -5,8 +5,8 @@
 // SPEND=1 adds new orders, and SPEND=voids new voids and stops. OWN_GAPS=1 gives poor keys gaps too. CANCELS=1 makes more voids and stops, which may lack their fee. FEES=1 makes one key the fee account. SELF=0 leaves out payments to oneself.
 import crypto from 'node:crypto';
 import fs from 'node:fs';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, exitOf } from '../lib/cluster.mjs';
-import { send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, exitOf } from '../../lib/cluster.mjs';
+import { send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 const env = process.env, R = Math.random, pick = a => a[Math.floor(R() * a.length)], shuffled = a => [...a].sort(() => R() - .5);
 repro(async () => {
   const c = cluster({ nodes: 7, standby: 6, members: 1, epoch: '3s', wallets: 1000, flags: ['--block-interval', '300ms', ...env.FLAGS?.split(' ') ?? []], tune: (i, s) => !env.PRUNE || i === 2 ? s : s.replace("'2GiB'", "'64KiB'").replace(/snapshot_every = \d+/, 'snapshot_every = 8'), onExit: (p, code) => say('EXIT', p.i, code) });

@@ -1,7 +1,7 @@
 // wayout.mjs SEED : tries to halt a sound chain, to steal and to be paid twice, by forced withdrawals and a closing. It uses the commands, as docs/forcing.md and docs/closing.md give them.
 import fs from 'node:fs';
 import http from 'node:http';
-import { cluster, repro, call, sleep, sign, wallet, until, say, draws } from '../lib/cluster.mjs';
+import { cluster, repro, call, sleep, sign, wallet, until, say, draws } from '../../lib/cluster.mjs';
 const draw = draws(+process.argv[2]), pick = a => a[Math.floor(draw() * a.length)], WALLETS = 10, START = 10n ** 12n;
 
 await repro(async () => {

@@ -1,5 +1,5 @@
-import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../lib/rig.mjs';
-import { Load, changeRules, operator, wallet } from '../lib/ops.mjs';
+import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../../lib/machines.mjs';
+import { Load, changeRules, operator, wallet } from '../../lib/ops.mjs';
 main(async () => {
   const net = await testnet({ flags: ['--epoch', '4s'] });
   await net.start();

@@ -1,6 +1,6 @@
-import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../lib/rig.mjs';
-import { Load, changeRules, operator, wallet } from '../lib/ops.mjs';
-import { restartWithClock } from '../lib/clock.mjs';
+import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../../lib/machines.mjs';
+import { Load, changeRules, operator, wallet } from '../../lib/ops.mjs';
+import { restartWithClock } from '../../lib/clock.mjs';
 // One of three members is upgraded, and has a fast clock. --control upgrades all three.
 main(async () => {
   const { OLD, KESTREL } = process.env;

@@ -1,5 +1,5 @@
-import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../lib/rig.mjs';
-import { Load, changeRules, operator, wallet } from '../lib/ops.mjs';
+import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../../lib/machines.mjs';
+import { Load, changeRules, operator, wallet } from '../../lib/ops.mjs';
 // strace gives one file the errors of a damaged inode or extent on ext4 and XFS. --control injects none.
 main(async () => {
   const net = await testnet({ members: 1, nodes: 1, flags: ['--block-interval', '100ms'] }), [n] = net.nodes, books = n.home + '/data/books/';

@@ -1,5 +1,5 @@
-import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../lib/rig.mjs';
-import { Load, changeRules, operator, wallet } from '../lib/ops.mjs';
+import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../../lib/machines.mjs';
+import { Load, changeRules, operator, wallet } from '../../lib/ops.mjs';
 // --control lowers the stake to 1, and not to 0.
 main(async () => {
   const net = await testnet({ members: 1, flags: ['--epoch', '12s'] });

@@ -1,5 +1,5 @@
-import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../lib/rig.mjs';
-import { Load, changeRules, operator, wallet } from '../lib/ops.mjs';
+import { all, bug, call, cli, control, copy, cut, exec, fs, heal, main, must, right, say, sleep, testnet, until, use, wipe, within, WORK } from '../../lib/machines.mjs';
+import { Load, changeRules, operator, wallet } from '../../lib/ops.mjs';
 // --control stops the sound member last, and not first.
 main(async () => {
   const net = await testnet({ flags: ['--block-interval', '300ms'] }), [a, b, sound] = net.members;

@@ -1,6 +1,6 @@
 // A validator's base has a bad inode, so it can be neither opened nor deleted. Its peers have a sound snapshot. With --control the file can be deleted.
 import fs from 'node:fs';
-import { books, control, lastLine, logOf, main, pays, say, scratch, sleep, start, status, stop, testnet, until, voting, wipe, within } from '../lib/net.mjs';
+import { books, control, lastLine, logOf, main, pays, say, scratch, sleep, start, status, stop, testnet, until, voting, wipe, within } from '../../lib/net.mjs';
 
 await main(async () => {
   const net = await testnet(4, 0, '--epoch', '10m', '--block-interval', '100ms', '--snapshot-every', 64), [a, , , d] = net.nodes, snapshots = n => books(n, /^snapshot-[-\d]+$/);

@@ -1,7 +1,7 @@
 // One bit flips among the orders in the base of a large ledger. The node mends that, runs on, and is restarted cleanly.
 // With --control the bit is among the accounts. It needs about 6 GB of memory, and some minutes.
 import fs from 'node:fs';
-import { binary, books, control, edit, flip, get, helper, logOf, main, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../lib/net.mjs';
+import { binary, books, control, edit, flip, get, helper, logOf, main, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../../lib/net.mjs';
 
 await main(async () => {
   const accounts = 38.25e6, net = await testnet(1, 0, '--epoch', '30m', '--block-interval', '300ms', '--wallets', accounts, '--snapshot-every', 4), [node] = net.nodes, data = node.home + '/data';

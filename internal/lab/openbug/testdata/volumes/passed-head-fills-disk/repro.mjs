@@ -1,7 +1,7 @@
 // Proofs are held up while payments go on, so a validator saves its head state. Then all becomes final.
 // With --control the same payments are made, but no proof is held up.
 import fs from 'node:fs';
-import { books, cli, control, get, listing, main, pays, say, scratch, start, status, stop, testnet, until, volume, voting, warnings } from '../lib/net.mjs';
+import { books, cli, control, get, listing, main, pays, say, scratch, start, status, stop, testnet, until, volume, voting, warnings } from '../../lib/net.mjs';
 const { DISK = 72e6, COUNT = 180000, EVERY = 1024 } = process.env;
 
 await main(async () => {

@@ -1,7 +1,7 @@
 // A validator on a small disk can't read its base during one start. No byte is damaged, and the next start has no fault.
 // With --control the disk is made large before that start. With --no-fault the disk stays small and every read works.
 import fs from 'node:fs';
-import { binary, books, control, get, helper, listing, logOf, main, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../lib/net.mjs';
+import { binary, books, control, get, helper, listing, logOf, main, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, wallet, warnings, within } from '../../lib/net.mjs';
 
 await main(async () => {
   const net = await testnet(1, 0, '--epoch', '10m', '--block-interval', '200ms', '--wallets', 200000), [node] = net.nodes, data = node.home + '/data';

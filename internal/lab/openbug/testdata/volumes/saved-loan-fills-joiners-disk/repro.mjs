@@ -1,6 +1,6 @@
 // A reset seats a joiner that borrows the state. Its disk is as large as those of the old validators, and over the documented size.
 // With --control its disk is large.
-import { books, cli, control, get, listing, logOf, main, must, pays, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, warnings, wipe, within } from '../lib/net.mjs';
+import { books, cli, control, get, listing, logOf, main, must, pays, resize, room, say, scratch, sleep, start, status, stop, testnet, until, volume, voting, warnings, wipe, within } from '../../lib/net.mjs';
 const { DISK = 62e6, ORPHANS = 18000, EVERY = 16, STAKE = 150, BARE } = process.env;
 
 await main(async () => {

@@ -1,6 +1,6 @@
 // Five validators on disks of several sizes, under load, with kills, pauses, cuts, wipes, damage, filled disks and resets. Usage: repro SECONDS. $OLD is a release to begin with.
 import fs from 'node:fs';
-import * as k from '../lib/net.mjs';
+import * as k from '../../lib/net.mjs';
 const { say, sleep, get } = k, pick = a => a[Math.floor(Math.random() * a.length)];
 await k.main(async () => {
   const net = await k.testnet(5, 0, '--epoch', '6s', '--block-interval', '300ms', '--wallets', 100000, '--snapshot-every', 32, '--order-table', 65536), { nodes } = net;

@@ -1,7 +1,7 @@
 // --control leaves out the payer's last payment, which is the only one that needs the blocked money.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes;
   const shop = wallet(2), funder = wallet(1), payer = keyOf(crypto.randomBytes(32));

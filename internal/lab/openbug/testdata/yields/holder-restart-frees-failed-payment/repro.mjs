@@ -1,8 +1,8 @@
 // --control leaves the holder running. Its link has 100 Mbit/s, so that the kill comes while it is read.
 import crypto from 'node:crypto';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 const between = +(process.env.BETWEEN ?? 90000), rate = +(process.env.MBIT ?? 100), down = +(process.env.DOWN ?? 6);
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', wallets: 1100, flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;

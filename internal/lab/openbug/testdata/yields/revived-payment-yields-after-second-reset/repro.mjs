@@ -1,7 +1,7 @@
 // --control leaves out the second deposit.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 6, standby: 5, members: 1, epoch: '3s' }), [old, mid, ...set] = c.nodes, [node] = set;
   const shop = wallet(2), payer = keyOf(crypto.randomBytes(32)), prober = wallet(4);

@@ -1,8 +1,8 @@
 // The holder's link has 5 Mbit/s, or MBIT. --control gives it 100.
 import crypto from 'node:crypto';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 const between = +(process.env.BETWEEN ?? 90000), rate = control ? 100 : +(process.env.MBIT ?? 5);
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', wallets: 1100, flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;

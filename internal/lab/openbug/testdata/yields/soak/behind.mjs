@@ -1,7 +1,7 @@
 // behind.mjs : a payer's new orders and voids wait behind its withheld order. Then all must enter unaided, and voids must win.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', wallets: 200, flags: ['--block-interval', '300ms'] }), [old, ...set] = c.nodes, [node] = set;
   const shop = wallet(2), funder = wallet(1), payers = Array.from({ length: 20 }, () => keyOf(crypto.randomBytes(32))), marker = () => sign(c.chain, wallet(3), shop, 1, { expires: date + 900 });

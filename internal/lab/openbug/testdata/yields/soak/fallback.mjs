@@ -2,8 +2,8 @@
 // With no rival, expiry or hole, every committed payment must become final, and every failed one must settle.
 import crypto from 'node:crypto';
 import { execFileSync } from 'node:child_process';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../../lib/cluster.mjs';
+import { revoke, send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 // GAP=1 also funds each group from behind a nonce that expires, and is signed again later. FAULTS=1 adds restarts and a second reset.
 // KNOWN=0 leaves out conversions and stops that can't pay their fee. BEFORE and AFTER are rules to enact on either side of the reset.
 const env = process.env, R = Math.random, pick = a => a[Math.floor(R() * a.length)];

@@ -1,7 +1,7 @@
 // readers.mjs : a batch with a yield is read by a new follower, an archive, restarted nodes, the wallets and kestrel check.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 import fs from 'node:fs'; import { spawnSync } from 'node:child_process';
 repro(async () => {
   const c = cluster({ nodes: 6, standby: 5, members: 1, epoch: '3s', wallets: 200, onExit: (p, x) => say('EXIT', p.i, x), tune: (i, s) => i < 5 ? s : /\[archive\]/.test(s) ? s.replace(/keep = false/, 'keep = true') : s + '\n[archive]\nkeep = true\n' }), [old, ...rest] = c.nodes, set = rest.slice(0, 4), archive = rest[4];

@@ -1,7 +1,7 @@
 // upgrade.mjs : rolls from $OLD under load, switches protocol 7 on, and checks the record.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../lib/cluster.mjs';
-import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
+import { repro, cluster, sign, wallet, keyOf, say, sleep, call, until, control, bytes, BULK } from '../../lib/cluster.mjs';
+import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, ready } from '../../lib/revoke.mjs';
 repro(async () => {
   const fresh = process.env.KESTREL; process.env.KESTREL = process.env.OLD;
   const c = cluster({ nodes: 6, standby: 2, members: 3, epoch: '4s', wallets: 1000, onExit: (p, x) => say('EXIT', p.i, x) });

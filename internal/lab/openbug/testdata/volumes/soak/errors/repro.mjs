@@ -1,6 +1,6 @@
 // A lone validator starts with one failed read or opening of each of its files in turn, and then with none. It must lose nothing.
 import fs from 'node:fs';
-import * as k from '../../lib/net.mjs';
+import * as k from '../../../lib/net.mjs';
 await k.main(async () => {
   const net = await k.testnet(1, 0, '--epoch', '30m', '--block-interval', '200ms', '--wallets', 40000, '--snapshot-every', 32), [node] = net.nodes;
   k.volume(node.home + '/data', 400e6);

@@ -1,5 +1,5 @@
 // A joiner with accounts.csv fetches 9 million accounts over a link that stalls, so that it reads the opening meanwhile.
-import * as k from '../../lib/net.mjs';
+import * as k from '../../../lib/net.mjs';
 await k.main(async () => {
   const net = await k.testnet(2, 1, '--epoch', '30m', '--block-interval', '300ms', '--wallets', 9e6, '--snapshot-every', 32), [a, b] = net.nodes;
   [net.anchor, a].forEach(k.start);

@@ -1,6 +1,6 @@
 // One validator's disk grows with its ledger, and always has just the documented room. Usage: repro WALLETS NEW% ORDERS% BYTES-PER-ACCOUNT SECONDS [testnet flags]
 import fs from 'node:fs';
-import { binary, get, helper, listing, logOf, main, resize, room, say, scratch, sh, sleep, start, testnet, volume, voting, within } from '../../lib/net.mjs';
+import { binary, get, helper, listing, logOf, main, resize, room, say, scratch, sh, sleep, start, testnet, volume, voting, within } from '../../../lib/net.mjs';
 const [wallets, fresh, orders, per, seconds] = process.argv.slice(2).map(Number);
 await main(async () => {
   const net = await testnet(1, 0, '--epoch', '10m', '--block-interval', '300ms', '--wallets', wallets, ...process.argv.slice(7)), [node] = net.nodes, data = node.home + '/data';

@@ -1,6 +1,6 @@
 // The manual's procedures, a small load, and a checker of what nodes say about that load.
 import crypto from 'node:crypto';
-import { Proc, all, call, cli, copy, fs, must, newKey, say, sha256, sleep, until, urls, within } from './rig.mjs';
+import { Proc, all, call, cli, copy, fs, must, newKey, say, sha256, sleep, until, urls, within } from './machines.mjs';
 export function wallet(i) {
   const key = crypto.createPrivateKey({ key: Buffer.concat([Buffer.from('302e020100300506032b657004220420', 'hex'), sha256(`kestrel/devnet/${i}`)]), format: 'der', type: 'pkcs8' });
   return { key, nonce: 0, address: crypto.createPublicKey(key).export({ format: 'der', type: 'spki' }).subarray(-32).toString('hex') };

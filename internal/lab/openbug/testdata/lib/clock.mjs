@@ -1,4 +1,4 @@
-import { WORK, exec, fs, must, until } from './rig.mjs';
+import { WORK, exec, fs, must, until } from './machines.mjs';
 // restartWithClock gives one member a wall clock that is off by so many seconds. See clock.c.
 export async function restartWithClock(member, seconds) {
   const source = new URL('clock.c', import.meta.url).pathname;

@@ -1,6 +1,6 @@
 // Makes a chain old enough for a summary. Its first 8,500 blocks are made while every process sees a clock that is
 // three hours earlier (clock.c). That only spares a wait of 70 minutes: no program or file is changed.
-import { WORK, all, exec, fs, must, say, testnet, until } from './rig.mjs';
+import { WORK, all, exec, fs, must, say, testnet, until } from './machines.mjs';
 import { changeRules } from './ops.mjs';
 export async function earlyNet({ members = 1, nodes }) {
   const source = new URL('clock.c', import.meta.url).pathname;

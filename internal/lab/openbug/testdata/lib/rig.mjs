@@ -75,13 +75,21 @@ export async function goTool(name) {
   await must(exec('go', ['build', '-buildvcs=false', '-overlay', `${WORK}/overlay.json`, '-o', `${WORK}/${name}`, `./cmd/${name}`], { cwd: REPO }));
   return `${WORK}/${name}`;
 }
+// wrongClock returns the environment in which one process sees a wall clock that is off by so many seconds. See clock.c.
+export async function wrongClock(seconds) {
+  const vdso = `${WORK}/clock${seconds}.so`, loader = `${WORK}/loader.so`;
+  fs.writeFileSync(`${WORK}/clock.map`, 'LINUX_2.6 { global: __vdso_clock_gettime; local: *; };');
+  await must(exec('cc', ['-O2', '-shared', '-fPIC', '-nostdlib', '-fno-stack-protector', `-DOFFSET=${seconds}`, '-Wl,--hash-style=both,--version-script=clock.map', '-o', vdso, `${LIB}/clock.c`]));
+  if (!fs.existsSync(loader)) await must(exec('cc', ['-O2', '-shared', '-fPIC', '-o', loader, `${LIB}/clock.c`]));
+  return { LD_PRELOAD: loader, WRONG_CLOCK: vdso };
+}
 
 class Proc {
   constructor(kind, entry) { Object.assign(this, entry, { kind, log: entry.home + '.log', name: path.basename(entry.home) }); }
   // With syncMS, each sync of the process's disk takes that much longer.
   start(env = {}, syncMS = 0) {
     const slow = ['strace', '-D', '-f', '--seccomp-bpf', '-o', '/dev/null', '-e', 'trace=fsync,fdatasync', '-e', `inject=fsync,fdatasync:delay_exit=${syncMS * 1000}`];
-    const fd = fs.openSync(this.log, 'a'), [bin, ...args] = [...syncMS ? slow : [], K, this.kind, '--home', this.home];
+    const fd = fs.openSync(this.log, 'a'), [bin, ...args] = [...syncMS ? slow : [], this.program ?? K, this.kind, '--home', this.home];
     this.child = launch(bin, args, { stdio: ['ignore', fd, fd], env: { ...process.env, ...env } });
     fs.closeSync(fd);
   }
@@ -91,6 +99,13 @@ class Proc {
   ready() { return until(`${this.name} is ready`, 90, async () => (await call(this.api + '/readyz')).code === 200); }
   tail(n = 1) { return fs.readFileSync(this.log, 'utf8').trim().split('\n').slice(-n).join('\n'); }
   set(key, value) { const p = this.home + '/config.toml'; fs.writeFileSync(p, fs.readFileSync(p, 'utf8').replace(new RegExp(`^${key} = .*$`, 'm'), `${key} = ${value}`)); }
+  // restartWithClock checks by the Date of an answer that the process does see that clock.
+  async restartWithClock(seconds) {
+    const env = seconds ? await wrongClock(seconds) : {};
+    await this.stop(); this.start(env);
+    const date = await until('an answer', 30, async () => (await call(this.api + '/healthz')).headers?.get('date'));
+    need(Math.abs(Date.parse(date) - Date.now() - seconds * 1000) < 5000, `${this.name} does not see the clock that it was given: ${date}`);
+  }
 }
 
 export async function testnet({ validators = 4, standby = 0, members = 1, flags = [] } = {}) {
@@ -160,6 +175,20 @@ export async function testnet({ validators = 4, standby = 0, members = 1, flags 
       const rules = [['1', '9'], ['9', '1']].map(([a, b]) => `ip saddr 127.0.0.${a} ip daddr 127.0.0.${b} tcp dport 7601-7699 drop;`).join(' ');
       await must(exec('nft', [`table ip apart { chain in { type filter hook input priority 0; ${rules} }; }`]));
       return () => must(exec('nft', ['delete table ip apart']));
+    },
+    // lead restarts whichever other member leads, as a rolling restart does, until this one leads. It gives up
+    // after 50 elections, since a fix may keep a member with a wrong clock from leading.
+    async lead(member) {
+      const leader = () => until('a whole group', 60, async () => {
+        const { group } = await member.get('/v1/status');
+        return group?.members?.every(m => /leader|follower/.test(m.role)) && anchors.find(a => a.api === group.members.find(m => m.role === 'leader')?.url);
+      });
+      for (let tries = 0; tries < 50; tries++) {
+        const now = await leader();
+        if (now === member) return true;
+        await now.stop(tries % 2 ? 'SIGKILL' : 'SIGTERM'); await sleep(2500); now.start(); await sleep(1000);
+      }
+      return false;
     },
   };
   return net;
