@@ -17,17 +17,17 @@ const (
 	maxPage     = 1000
 )
 
-func (s *server) getAccount(c *call) error {
+func (rd *reader) getAccount(c *call) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
-		return c.answer(func() (any, error) { return s.History.Account(address) })
+	return rd.whenSteady(c, func() error {
+		return c.answer(func() (any, error) { return rd.History.Account(address) })
 	})
 }
 
-func (s *server) getNonce(c *call) error {
+func (rd *reader) getNonce(c *call) error {
 	var sender chain.Key
 	if err := c.address(&sender); err != nil {
 		return err
@@ -36,17 +36,17 @@ func (s *server) getNonce(c *call) error {
 	if err != nil {
 		return api.Refuse(api.CodeBadRequest, "nonce must be a whole number, not %.40q", c.r.PathValue("nonce"))
 	}
-	return s.whenSteady(c, func() error {
+	return rd.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			user, err := s.past.ByNonce(sender, nonce)
+			user, err := rd.past.ByNonce(sender, nonce)
 			return user, about("nonce", nonce, err)
 		})
 	})
 }
 
 // pageAsked reads the parameters that an account's payments and its postings share.
-func (s *server) pageAsked(c *call) (q history.Query, period archive.Period, err error) {
-	q.Cursor = s.cursorOf(c)
+func (rd *reader) pageAsked(c *call) (q history.Query, period archive.Period, err error) {
+	q.Cursor = rd.cursorOf(c)
 	if err := c.address(&q.Account); err != nil {
 		return q, period, err
 	}
@@ -69,8 +69,8 @@ func (s *server) pageAsked(c *call) (q history.Query, period archive.Period, err
 	return q, period, err
 }
 
-func (s *server) getAccountPayments(c *call) error {
-	q, period, err := s.pageAsked(c)
+func (rd *reader) getAccountPayments(c *call) error {
+	q, period, err := rd.pageAsked(c)
 	if err != nil {
 		return err
 	}
@@ -84,24 +84,24 @@ func (s *server) getAccountPayments(c *call) error {
 	if err != nil {
 		return err
 	}
-	list := s.past.PaymentsIn
+	list := rd.past.PaymentsIn
 	if c.parameters.Has("reference") {
 		reference, err := strconv.ParseUint(c.query("reference"), 10, 64)
 		if err != nil {
 			return api.Refuse(api.CodeBadRequest, "reference must be a whole number from 0 to 2^64-1 in decimal digits, not %.40q", c.query("reference"))
 		}
 		list = func(p archive.Period, q history.Query) (api.AccountHistory, error) {
-			return s.past.WithReference(reference, p, q)
+			return rd.past.WithReference(reference, p, q)
 		}
 	}
-	return s.whenSteady(c, func() error {
+	return rd.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
 			page, err := list(period, q)
 			if err == nil && version < api.HistoryVersion {
-				err = s.checkFeesOfGenesis(q.Account, &page)
+				err = rd.checkFeesOfGenesis(q.Account, &page)
 			}
 			if err == nil && version < api.PostingsVersion {
-				err = s.checkNoPostings(period, q, &page)
+				err = rd.checkNoPostings(period, q, &page)
 			}
 			return page, err
 		})
@@ -109,11 +109,11 @@ func (s *server) getAccountPayments(c *call) error {
 }
 
 // cursorOf returns a call's cursor. The chain's start is one like any other, so a node that lacks the first blocks refuses it.
-func (s *server) cursorOf(c *call) string {
+func (rd *reader) cursorOf(c *call) string {
 	if cursor := c.query("cursor"); !strings.EqualFold(cursor, api.StartCursor) {
 		return cursor
 	}
-	return api.EndOf(s.Genesis.Header().Tip).String()
+	return api.EndOf(rd.Genesis.Header().Tip).String()
 }
 
 // earliestMillis is in 1973. A smaller number is surely in seconds, and would silently ask about 1970.

@@ -28,25 +28,25 @@ func ReadAcknowledgement(dataDir string) (a Acknowledgement) {
 }
 
 // dropStaleAcknowledgement removes one that has outlived its record of evidence, or it would cover cases yet to come.
-func (s *server) dropStaleAcknowledgement() {
-	if ReadAcknowledgement(s.DataDir).Cases > s.History.Cases() {
-		if err := os.Remove(filepath.Join(s.DataDir, acknowledgementName)); err != nil {
-			s.Log.Error("an old acknowledgement may hide new double signing", "error", err)
+func (con *console) dropStaleAcknowledgement() {
+	if ReadAcknowledgement(con.DataDir).Cases > con.History.Cases() {
+		if err := os.Remove(filepath.Join(con.DataDir, acknowledgementName)); err != nil {
+			con.Log.Error("an old acknowledgement may hide new double signing", "error", err)
 		}
 	}
 }
 
 // noteAcknowledged says what of an overview is news, given the one before. A seat that is won back can be lost anew.
-func (s *server) noteAcknowledged(o, before *Overview) {
+func (con *console) noteAcknowledged(o, before *Overview) {
 	seated := func(o *Overview) bool { return o.Ready && o.Stake > 0 && o.LostSeat == "" }
 	won := seated(o) && !seated(before)
 	if o.Evidence == 0 && o.LostSeat == "" && !won {
 		return
 	}
-	a := ReadAcknowledgement(s.DataDir)
+	a := ReadAcknowledgement(con.DataDir)
 	o.NewEvidence, o.seatAcknowledged = o.Evidence > a.Cases, o.LostSeat == a.LostSeat
 	if o.NewEvidence {
-		kept := s.History.Evidence()
+		kept := con.History.Evidence()
 		for _, proof := range kept[max(0, len(kept)-(o.Evidence-a.Cases)):] {
 			if !slices.Contains(o.accused, proof.Validator) {
 				o.accused = append(o.accused, proof.Validator)
@@ -54,8 +54,8 @@ func (s *server) noteAcknowledged(o, before *Overview) {
 		}
 	}
 	if won && a.LostSeat != "" {
-		if err := (Acknowledgement{Cases: a.Cases}).Write(s.DataDir); err != nil {
-			s.Log.Error("an old acknowledgement may hide the next loss of this node's seat", "error", err)
+		if err := (Acknowledgement{Cases: a.Cases}).Write(con.DataDir); err != nil {
+			con.Log.Error("an old acknowledgement may hide the next loss of this node's seat", "error", err)
 		}
 	}
 }

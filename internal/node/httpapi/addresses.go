@@ -16,8 +16,8 @@ import (
 var errManyAddresses = api.Refuse(api.CodeTooLarge, "one call takes at most %d addresses, in %d bytes", api.MaxWatchedAtOnce, maxBody)
 
 // answerAddresses answers a call whose body is an api.Addresses.
-func (s *server) answerAddresses(c *call, answer func([]chain.Key) (any, error)) error {
-	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
+func (rd *reader) answerAddresses(c *call, answer func([]chain.Key) (any, error)) error {
+	upload := rd.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload, c.r.ContentLength)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeTooLarge {
@@ -43,14 +43,14 @@ func (s *server) answerAddresses(c *call, answer func([]chain.Key) (any, error))
 		}
 		return answer(addresses)
 	}
-	return s.whenSteady(c, func() error { return c.answer(parseAndAnswer) })
+	return rd.whenSteady(c, func() error { return c.answer(parseAndAnswer) })
 }
 
-func (s *server) postUnopened(c *call) error {
-	return s.answerAddresses(c, func(addresses []chain.Key) (any, error) {
+func (rd *reader) postUnopened(c *call) error {
+	return rd.answerAddresses(c, func(addresses []chain.Key) (any, error) {
 		found := api.Unopened{Addresses: len(addresses), Places: []int{}}
 		for place, address := range addresses {
-			if account, err := s.History.Account(address); err != nil {
+			if account, err := rd.History.Account(address); err != nil {
 				return nil, err
 			} else if !account.Committed.Exists {
 				found.Places = append(found.Places, place)

@@ -17,16 +17,16 @@ type logView struct {
 
 // firstAnchored returns the anchor's entry for the first accepted block that reaches some point.
 // It visits the replica's loop only if the last view has none, since every visit makes the replica take a step.
-func (s *server) firstAnchored(c *call, reaches func(block *chain.Header) bool) (*anchor.Entry, error) {
-	if seen := s.logView.Load(); seen != nil && seen.fork == c.seen.Fork && seen.final == c.seen.FinalHeight {
+func (pr *prover) firstAnchored(c *call, reaches func(block *chain.Header) bool) (*anchor.Entry, error) {
+	if seen := pr.logView.Load(); seen != nil && seen.fork == c.seen.Fork && seen.final == c.seen.FinalHeight {
 		if entry := searchProofs(seen.entries, reaches); entry != nil {
 			return entry, nil
 		}
 	}
 	var entries []anchor.Entry
-	if err := s.OnLoop(c.r.Context(), func(r Replica) {
+	if err := pr.OnLoop(c.r.Context(), func(r Replica) {
 		entries = r.AnchorLog().Entries(0, int(r.AnchorLog().Len()))
-		s.logView.Store(&logView{c.seen.Fork, c.seen.FinalHeight, entries})
+		pr.logView.Store(&logView{c.seen.Fork, c.seen.FinalHeight, entries})
 	}); err != nil {
 		return nil, errStopping
 	}
@@ -52,11 +52,11 @@ func searchProofs(entries []anchor.Entry, reaches func(*chain.Header) bool) *anc
 }
 
 // entryFor returns the anchor's entry for a final block, or nil for the genesis block.
-func (s *server) entryFor(c *call, height chain.Height) (*anchor.Entry, error) {
+func (pr *prover) entryFor(c *call, height chain.Height) (*anchor.Entry, error) {
 	if height == 0 {
 		return nil, nil
 	}
-	entry, err := s.firstAnchored(c, func(block *chain.Header) bool { return block.Height >= height })
+	entry, err := pr.firstAnchored(c, func(block *chain.Header) bool { return block.Height >= height })
 	if err == nil && entry.Proof.Height != height {
 		return nil, history.ErrBusy
 	}

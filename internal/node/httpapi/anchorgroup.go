@@ -31,24 +31,24 @@ type lastGroup struct {
 }
 
 // getAnchorGroup waits outside its lane, so a silent anchor holds up no other report.
-func (s *server) getAnchorGroup(c *call) error {
-	seen := s.anchorGroup()
+func (con *console) getAnchorGroup(c *call) error {
+	seen := con.anchorGroup()
 	if seen == nil {
 		return errNoGroup
 	}
 	return c.answer(func() (any, error) { return seen, nil })
 }
 
-func (s *server) anchorGroup() *api.AnchorGroup {
-	last := &s.lastGroup
+func (con *console) anchorGroup() *api.AnchorGroup {
+	last := &con.lastGroup
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if s.AnchorGroup == nil || time.Since(last.taken) < groupAge {
+	if con.AnchorGroup == nil || time.Since(last.taken) < groupAge {
 		return last.group.Load()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), groupTimeout)
 	defer cancel()
-	seen, err := s.AnchorGroup(ctx)
+	seen, err := con.AnchorGroup(ctx)
 	if err != nil {
 		seen = nil
 	} else {

@@ -1,5 +1,6 @@
 // Package httpapi owns a node's HTTP API: its routes, its errors, and the limits
-// that keep clients from starving the node's voting. A client's payment is checked in submit.go.
+// that keep clients from starving the node's voting. A door takes payments, a prover gives receipts and proofs,
+// a reader gives all else of the chain, and a console reports on the node itself.
 package httpapi
 
 import (
@@ -11,10 +12,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -84,33 +82,14 @@ type Config struct {
 	Limits  Limits
 }
 
+// A server routes each call to the part that answers it.
 type server struct {
-	Config
-	chainID chain.Hash
-	// stopping ends waits and streams, and is life's.
-	stopping <-chan struct{}
-	life     context.Context
-	past     archive.Joined
-	// summary is the history's, unless the node is still loading.
-	summary func() history.Chain
-
-	*lanes
-	waiters, streams, uploads, downloads *intake.Quota
-
-	room       room
-	company    company
-	watchlists watchlists
-	opening    openingBalances
-
-	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
-	sweeps    rate.Sometimes
-	encodings *cache
-	evidence  *cache
-	logView   atomic.Pointer[logView]
-	uptimes   atomic.Pointer[map[chain.Key]Uptime]
-	last      lastOverview
-	lastGroup lastGroup
-	vitals    vitals
+	*backend
+	door      *door
+	prover    *prover
+	reader    *reader
+	console   *console
+	downloads *intake.Quota
 }
 
 // A route is one call of the API.
@@ -126,54 +105,54 @@ func (s *server) routes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	loaded := s.History != nil
 	return []route{
-		{post, "/v1/payments", s.payments, false, s.whileOpen(s.inContact(s.postPayments))},
-		{post, "/v1/orders", s.payments, false, s.whileOpen(s.inContact(s.postOrder))},
-		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
-		{get, "/v1/payments/{id}/proof", s.proofs, false, s.getProof},
-		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
-		{post, "/v1/transactions", s.payments, false, s.whileOpen(s.inContact(s.postTransactions))},
-		{get, "/v1/transactions/{id}", s.lookups, false, s.getReceipt},
-		{get, "/v1/transactions/{id}/proof", s.proofs, false, s.getTransactionProof},
-		{get, "/v1/rules/proof", s.reports, false, s.getRulesProof},
-		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
-		{get, "/v1/accounts/{address}/proof", s.balances, false, s.getAccountProof},
-		{get, "/v1/accounts/{address}/exit", s.balances, false, s.getExitProof},
-		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
-		{get, "/v1/accounts/{address}/records", s.balances, false, s.getRecords},
-		{get, "/v1/accounts/{address}/grants", s.reports, false, s.getGrants},
-		{get, "/v1/accounts/{address}/worth", s.reports, loaded, s.getWorth},
-		{get, "/v1/accounts/{address}/postings", s.reports, false, s.getPostings},
-		{get, "/v1/accounts/{address}/orders", s.reports, false, s.getOrders},
-		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},
-		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
-		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.getUnanchored},
-		{post, "/v1/unopened", s.reports, false, s.postUnopened},
-		{post, "/v1/watchlists", s.reports, false, s.postWatchlist},
-		{post, "/v1/watchlists/{id}", s.reports, false, s.postWatchlist},
-		{get, "/v1/watchlists/{id}/payments", s.blocks, false, s.getDeposits},
-		{get, "/v1/postings", s.postings, false, s.getFeed},
-		{get, "/v1/postings/proof", s.postings, false, s.getFeedProof},
-		{get, "/v1/status", s.lookups, true, s.getStatus},
-		{get, "/v1/genesis", s.reports, true, s.getGenesis},
-		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
-		{get, "/v1/blocks/{height}/headers", s.reports, false, s.getBlockHeaders},
-		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
-		{get, "/v1/batches/{id}/headers", s.reports, false, s.getHeaders},
-		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
-		{get, "/v1/batches/{id}/listing", s.blocks, false, s.getListing},
-		{get, "/v1/batches/{id}/body", s.reports, false, s.getBody},
-		{get, "/v1/outlines/{after}", s.reports, false, s.getOutline},
-		{get, "/v1/events", s.blocks, false, s.getEvents},
-		{get, "/v1/overview", s.reports, loaded, s.getOverview},
-		{get, "/v1/validators", s.reports, loaded, s.getValidators},
-		{get, "/v1/anchor", s.reports, loaded, s.getAnchorGroup},
-		{get, "/v1/concerns", s.reports, loaded, s.getConcerns},
-		{get, "/v1/rules", s.reports, false, s.getRules},
-		{get, "/v1/handovers", s.lookups, false, s.getHandovers},
-		{get, "/v1/resets", s.reports, loaded, s.getResets},
-		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
+		{post, "/v1/payments", s.payments, false, s.whileOpen(s.inContact(s.door.postPayments))},
+		{post, "/v1/orders", s.payments, false, s.whileOpen(s.inContact(s.door.postOrder))},
+		{get, "/v1/payments/{id}", s.lookups, false, s.prover.getReceipt},
+		{get, "/v1/payments/{id}/proof", s.proofs, false, s.prover.getProof},
+		{get, "/v1/payments/{id}/details", s.lookups, false, s.prover.getDetails},
+		{post, "/v1/transactions", s.payments, false, s.whileOpen(s.inContact(s.door.postTransactions))},
+		{get, "/v1/transactions/{id}", s.lookups, false, s.prover.getReceipt},
+		{get, "/v1/transactions/{id}/proof", s.proofs, false, s.prover.getTransactionProof},
+		{get, "/v1/rules/proof", s.reports, false, s.prover.getRulesProof},
+		{get, "/v1/accounts/{address}", s.lookups, false, s.reader.getAccount},
+		{get, "/v1/accounts/{address}/proof", s.balances, false, s.prover.getAccountProof},
+		{get, "/v1/accounts/{address}/exit", s.balances, false, s.prover.getExitProof},
+		{get, "/v1/accounts/{address}/payments", s.reports, false, s.reader.getAccountPayments},
+		{get, "/v1/accounts/{address}/records", s.balances, false, s.prover.getRecords},
+		{get, "/v1/accounts/{address}/grants", s.reports, false, s.prover.getGrants},
+		{get, "/v1/accounts/{address}/worth", s.reports, loaded, s.prover.getWorth},
+		{get, "/v1/accounts/{address}/postings", s.reports, false, s.reader.getPostings},
+		{get, "/v1/accounts/{address}/orders", s.reports, false, s.prover.getOrders},
+		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.prover.getOrder},
+		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.reader.getNonce},
+		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.reader.getUnanchored},
+		{post, "/v1/unopened", s.reports, false, s.reader.postUnopened},
+		{post, "/v1/watchlists", s.reports, false, s.reader.postWatchlist},
+		{post, "/v1/watchlists/{id}", s.reports, false, s.reader.postWatchlist},
+		{get, "/v1/watchlists/{id}/payments", s.blocks, false, s.reader.getDeposits},
+		{get, "/v1/postings", s.postings, false, s.reader.getFeed},
+		{get, "/v1/postings/proof", s.postings, false, s.reader.getFeedProof},
+		{get, "/v1/status", s.lookups, true, s.reader.getStatus},
+		{get, "/v1/genesis", s.reports, true, s.reader.getGenesis},
+		{get, "/v1/blocks/{height}", s.blocks, false, s.reader.getBlock},
+		{get, "/v1/blocks/{height}/headers", s.reports, false, s.reader.getBlockHeaders},
+		{get, "/v1/batches/{id}", s.blocks, false, s.reader.getBatch},
+		{get, "/v1/batches/{id}/headers", s.reports, false, s.reader.getHeaders},
+		{get, "/v1/batches/{id}/ids", s.blocks, false, s.reader.getBatchIDs},
+		{get, "/v1/batches/{id}/listing", s.blocks, false, s.reader.getListing},
+		{get, "/v1/batches/{id}/body", s.reports, false, s.reader.getBody},
+		{get, "/v1/outlines/{after}", s.reports, false, s.reader.getOutline},
+		{get, "/v1/events", s.blocks, false, s.reader.getEvents},
+		{get, "/v1/overview", s.reports, loaded, s.console.getOverview},
+		{get, "/v1/validators", s.reports, loaded, s.console.getValidators},
+		{get, "/v1/anchor", s.reports, loaded, s.console.getAnchorGroup},
+		{get, "/v1/concerns", s.reports, loaded, s.console.getConcerns},
+		{get, "/v1/rules", s.reports, false, s.console.getRules},
+		{get, "/v1/handovers", s.lookups, false, s.console.getHandovers},
+		{get, "/v1/resets", s.reports, loaded, s.console.getResets},
+		{get, "/v1/evidence", s.reports, loaded, s.console.getEvidence},
 		{get, "/healthz", s.probes, true, answerOK},
-		{get, "/readyz", s.probes, false, s.inContact(s.getReadiness)},
+		{get, "/readyz", s.probes, false, s.inContact(s.console.getReadiness)},
 		{get, "/metrics", s.scrapes, true, s.getMetrics},
 		{get, "/openapi.yaml", s.reports, true, func(c *call) error { return c.send("application/yaml", openAPI) }},
 	}
@@ -193,7 +172,7 @@ type API struct {
 // New returns the API. When ctx ends, so do its waits and event streams.
 func New(ctx context.Context, cfg Config) API {
 	s := newServer(ctx, cfg)
-	return API{s.handler(), s.overview, s.scrapedConcerns, recent{s}, s.watchUptimes}
+	return API{s.handler(), s.console.overview, s.console.scrapedConcerns, recent{s.reader}, s.console.watchUptimes}
 }
 
 // Loading returns the API of a node that has not yet opened its store, and so is not ready.
@@ -202,35 +181,18 @@ func Loading(genesis *chain.Genesis, metrics http.Handler, contact *Contact) htt
 }
 
 func newServer(ctx context.Context, cfg Config) *server {
-	cfg.Contact = cmp.Or(cfg.Contact, NewContact())
-	if cfg.Now == nil {
-		cfg.Now = func() chain.Time { return chain.TimeOf(time.Now()) }
-	}
 	limits := cfg.Limits.withDefaults(false)
+	b := newBackend(ctx, cfg, limits)
 	s := &server{
-		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), life: ctx, past: archive.Joined{Recent: cfg.History},
-		lanes:     newLanes(cfg.Limits),
-		waiters:   intake.NewQuota(int64(limits.Waiters), "calls that wait"),
-		streams:   intake.NewQuota(int64(limits.Streams), "event streams"),
-		uploads:   intake.NewQuota(limits.UploadBytes, "bytes of posted payments"),
+		backend: b, reader: newReader(ctx, b, limits), console: &console{backend: b},
 		downloads: intake.NewQuota(limits.DownloadBytes, "bytes of answers being sent"),
-		sweeps:    rate.Sometimes{Interval: time.Second},
-		encodings: newCache(cacheBytes),
-		evidence:  newCache(evidenceBytes),
-
-		watchlists: watchlists{most: limits.Watched, quota: intake.NewQuota(limits.Watched, "watched addresses"), byID: map[string]*watchlist{}},
 	}
-	s.company.submit, s.company.lane = s.submit, s.payments
-	if cfg.Keeper != nil {
-		s.past.Past = cfg.Keeper.Archive
-	}
-	s.summary = s.past.Chain
-	if cfg.History == nil {
-		s.summary = func() history.Chain { return history.Chain{} }
-	} else {
+	s.prover = &prover{backend: b, evidence: newCache(evidenceBytes)}
+	s.door = newDoor(b, s.prover)
+	if cfg.History != nil {
 		s.vitals.head.Store(time.Now().UnixMilli())
-		s.dropStaleAcknowledgement()
-		go s.watchHead()
+		s.console.dropStaleAcknowledgement()
+		go s.console.watchHead()
 		go s.room.attend(s.summary, func() bool { return s.isStuck(ctx) }, s.stopping)
 	}
 	return s
@@ -242,7 +204,7 @@ func (s *server) handler() *http.ServeMux {
 	for _, route := range append(s.routes(),
 		route{http.MethodGet, "/{$}", s.reports, true, page}, route{http.MethodGet, "/ui/{file}", s.reports, true, page},
 		// The page can say that a node's rules may be old, which a program would not notice.
-		route{http.MethodGet, "/ui/rules", s.reports, s.History != nil, s.getRules}) {
+		route{http.MethodGet, "/ui/rules", s.reports, s.History != nil, s.console.getRules}) {
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

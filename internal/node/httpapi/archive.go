@@ -13,15 +13,15 @@ import (
 )
 
 // getOutline and getBody are what an archive fills in its past from. Every node answers them.
-func (s *server) getOutline(c *call) error {
+func (rd *reader) getOutline(c *call) error {
 	after, err := strconv.ParseUint(c.r.PathValue("after"), 10, 63)
 	if err != nil {
 		return api.Refuse(api.CodeBadRequest, "after must be a block's height or 0, not %.40q", c.r.PathValue("after"))
 	}
-	return s.whenSteady(c, func() error {
+	return rd.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			var source archive.Source = recent{s}
-			if past := s.past.Past; past != nil && chain.Height(after) < past.Top() {
+			var source archive.Source = recent{rd}
+			if past := rd.past.Past; past != nil && chain.Height(after) < past.Top() {
 				source = past
 			}
 			o, err := source.Outline(c.r.Context(), chain.Height(after))
@@ -33,20 +33,20 @@ func (s *server) getOutline(c *call) error {
 	})
 }
 
-func (s *server) getBlockHeaders(c *call) error {
-	height, err := s.heightNamed(c)
+func (rd *reader) getBlockHeaders(c *call) error {
+	height, err := rd.heightNamed(c)
 	if err != nil {
 		return err
 	}
 	ctx, top := c.r.Context(), chain.Header{Height: height}
 	return c.answer(func() (any, error) {
-		blocks, err := recent{s}.Blocks(ctx, top)
-		blocks, err = archive.OrArchived(s.past.Past, blocks, err, func() ([]chain.Header, error) { return s.past.Past.Blocks(ctx, top) })
+		blocks, err := recent{rd}.Blocks(ctx, top)
+		blocks, err = archive.OrArchived(rd.past.Past, blocks, err, func() ([]chain.Header, error) { return rd.past.Past.Blocks(ctx, top) })
 		return archive.BlockPage{Blocks: blocks}, about("final block", height, err)
 	})
 }
 
-func (s *server) getBody(c *call) error {
+func (rd *reader) getBody(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
@@ -56,7 +56,7 @@ func (s *server) getBody(c *call) error {
 		return err
 	}
 	var batch *chain.Batch
-	if err := c.work(func() (err error) { batch, err = s.batch(id); return err }); err != nil {
+	if err := c.work(func() (err error) { batch, err = rd.batch(id); return err }); err != nil {
 		return err
 	}
 	if attached == "true" { // only on request, since released readers refuse an answer that is longer than the body
@@ -65,13 +65,13 @@ func (s *server) getBody(c *call) error {
 	return c.send("application/octet-stream", batch.Body)
 }
 
-func (s *server) batch(id chain.Hash) (*chain.Batch, error) {
-	batch, err := s.Store.Batch(id)
-	return archive.OrArchived(s.past.Past, batch, err, func() (*chain.Batch, error) { return s.past.Past.Batch(id) })
+func (b *backend) batch(id chain.Hash) (*chain.Batch, error) {
+	batch, err := b.Store.Batch(id)
+	return archive.OrArchived(b.past.Past, batch, err, func() (*chain.Batch, error) { return b.past.Past.Batch(id) })
 }
 
 // recent is the node's own final history, as an archive's source.
-type recent struct{ *server }
+type recent struct{ *reader }
 
 func (recent) String() string { return "this node" }
 
@@ -154,12 +154,12 @@ type ArchiveStatus struct {
 	Damaged bool `json:"damaged"`
 }
 
-func (s *server) archiveStatus() *ArchiveStatus {
-	if s.Keeper == nil {
+func (con *console) archiveStatus() *ArchiveStatus {
+	if con.Keeper == nil {
 		return nil
 	}
-	past := s.Keeper.Archive
-	return &ArchiveStatus{Payments: past.Size(), Through: past.Top(), Missing: past.Missing(), Stopped: s.Keeper.Stopped() != nil, Damaged: past.Damaged()}
+	past := con.Keeper.Archive
+	return &ArchiveStatus{Payments: past.Size(), Through: past.Top(), Missing: past.Missing(), Stopped: con.Keeper.Stopped() != nil, Damaged: past.Damaged()}
 }
 
 func (o *Overview) judgeArchive(v verdict) {

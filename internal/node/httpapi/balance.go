@@ -9,15 +9,15 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-func (s *server) getAccountProof(c *call) error {
+func (pr *prover) getAccountProof(c *call) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
+	return pr.whenSteady(c, func() error {
 		var final *store.FinalAccount
 		switch err := c.work(func() (err error) {
-			final, err = s.Store.ProveAccount(address)
+			final, err = pr.Store.ProveAccount(address)
 			return err
 		}); {
 		case errors.Is(err, store.ErrNotFound):
@@ -25,7 +25,7 @@ func (s *server) getAccountProof(c *call) error {
 		case err != nil:
 			return err
 		}
-		entry, err := s.entryFor(c, final.Block.Height)
+		entry, err := pr.entryFor(c, final.Block.Height)
 		if err != nil {
 			return err
 		}

@@ -69,11 +69,8 @@ func (c *cache) put(key cacheKey, value any, size int) {
 }
 
 // cached returns a form of a batch, and takes a worker only if it must be built.
-func cached[T any](s *server, c *call, id chain.Hash, form form, build func(*chain.Batch) (value T, size int)) (value T, err error) {
-	key, kept := cacheKey{id, form}, s.encodings
-	if form == asTops { // one large batch in JSON would push them all out
-		kept = s.evidence
-	}
+func cached[T any](b *backend, kept *cache, c *call, id chain.Hash, form form, build func(*chain.Batch) (value T, size int)) (value T, err error) {
+	key := cacheKey{id, form}
 	value, held := kept.get(key).(T)
 	if held {
 		return value, nil
@@ -82,7 +79,7 @@ func cached[T any](s *server, c *call, id chain.Hash, form form, build func(*cha
 		if value, held = kept.get(key).(T); held { // built while this call queued
 			return nil
 		}
-		batch, err := s.batch(id)
+		batch, err := b.batch(id)
 		if err != nil {
 			return err
 		}

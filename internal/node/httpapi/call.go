@@ -33,8 +33,8 @@ type call struct {
 	parameters url.Values
 	status     int
 	// server is nil for a call that is refused before it is routed. seen is the chain just before the call last looked.
-	server *server
-	seen   history.Chain
+	backend *backend
+	seen    history.Chain
 	// repeats says that the call is in whenSteady.
 	repeats bool
 	// patience is how long it may wait for a worker, if that is over maxQueued.

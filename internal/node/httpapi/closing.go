@@ -16,13 +16,13 @@ import (
 const closingNotice = 10 * time.Minute
 
 // getWorth answers while the node is not ready, since on a closed chain it never will be. The anchor checks the proof.
-func (s *server) getWorth(c *call) error {
+func (pr *prover) getWorth(c *call) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
 	}
 	return c.answer(func() (any, error) {
-		switch worth, err := s.Store.ProveWorth(address, trie.MaxProofBytes); {
+		switch worth, err := pr.Store.ProveWorth(address, trie.MaxProofBytes); {
 		case errors.Is(err, store.ErrNotFound):
 			return nil, errNoAccount(address)
 		case errors.Is(err, store.ErrBusy):
@@ -35,9 +35,9 @@ func (s *server) getWorth(c *call) error {
 	})
 }
 
-func (s *server) whileOpen(handle func(*call) error) func(*call) error {
+func (b *backend) whileOpen(handle func(*call) error) func(*call) error {
 	return func(c *call) error {
-		if s.Store.Closed() {
+		if b.Store.Closed() {
 			return anchor.ErrClosed
 		}
 		return handle(c)

@@ -109,27 +109,27 @@ func noOr(n int) string {
 	return fmt.Sprint(n)
 }
 
-func (s *server) getConcerns(c *call) error {
-	found, err := s.concerns(c.r.Context(), s.anchorGroup())
+func (con *console) getConcerns(c *call) error {
+	found, err := con.concerns(c.r.Context(), con.anchorGroup())
 	if err != nil {
 		return err
 	}
 	return c.answer(func() (any, error) { return Concerns{append([]Concern{}, found...)}, nil })
 }
 
-func (s *server) concerns(ctx context.Context, group *api.AnchorGroup) ([]Concern, error) {
-	seen, err := s.look(ctx)
-	seen.overview.CutOff = s.summary().CutOff
+func (con *console) concerns(ctx context.Context, group *api.AnchorGroup) ([]Concern, error) {
+	seen, err := con.look(ctx)
+	seen.overview.CutOff = con.summary().CutOff
 	return ConcernsOf(&seen.overview, &seen.validators, group), err
 }
 
 // scrapedConcerns falls back on the anchor's last answer, since a scrape that waited for a silent anchor could time out.
-func (s *server) scrapedConcerns(ctx context.Context) ([]Concern, error) {
+func (con *console) scrapedConcerns(ctx context.Context) ([]Concern, error) {
 	answered := make(chan struct{})
-	go func() { s.anchorGroup(); close(answered) }()
+	go func() { con.anchorGroup(); close(answered) }()
 	select {
 	case <-answered:
 	case <-time.After(scrapePatience):
 	}
-	return s.concerns(ctx, s.lastGroup.group.Load())
+	return con.concerns(ctx, con.lastGroup.group.Load())
 }

@@ -62,9 +62,9 @@ func (c *Contact) Handovers() []chain.Handover {
 }
 
 // getHandovers lets a wallet that can't reach the anchor learn that the key which it knows is retired.
-func (s *server) getHandovers(c *call) error {
+func (con *console) getHandovers(c *call) error {
 	return c.answer(func() (any, error) {
-		return api.Handovers{Handovers: append([]chain.Handover{}, s.Contact.Handovers()...)}, nil
+		return api.Handovers{Handovers: append([]chain.Handover{}, con.Contact.Handovers()...)}, nil
 	})
 }
 
@@ -72,9 +72,9 @@ func (s *server) getHandovers(c *call) error {
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }
 
 // inContact refuses a call as a whole while the node is cut off.
-func (s *server) inContact(handle func(*call) error) func(*call) error {
+func (b *backend) inContact(handle func(*call) error) func(*call) error {
 	return func(c *call) error {
-		if s.summary().CutOff {
+		if b.summary().CutOff {
 			return errCutOff
 		}
 		return handle(c)

@@ -42,9 +42,9 @@ func (c *call) singleOrderKey(name string) (key chain.OrderKey, err error) {
 }
 
 // attachTable proves all of it after the answer's own batch. A wallet could otherwise take its own order's stamp for a rival's.
-func (s *server) attachTable(c *call, answer *receiptproof.Records, payer chain.Key, asked tableWish) error {
+func (pr *prover) attachTable(c *call, answer *receiptproof.Records, payer chain.Key, asked tableWish) error {
 	if asked.stamp != (chain.OrderKey{}) {
-		if err := c.work(func() error { return s.attachStamp(answer, payer, asked.stamp) }); err != nil {
+		if err := c.work(func() error { return pr.attachStamp(answer, payer, asked.stamp) }); err != nil {
 			return err
 		}
 	}
@@ -58,11 +58,11 @@ func (s *server) attachTable(c *call, answer *receiptproof.Records, payer chain.
 		})
 	}
 	// The table comes first, so that history has whatever it shows.
-	unproven := prove(s.Store.ProveOrders)
+	unproven := prove(pr.Store.ProveOrders)
 	if unproven != nil && !errors.Is(unproven, ledger.ErrForgotten) {
 		return unproven
 	}
-	if err := s.attachDecided(c, answer, history.OrderQuery{Payer: payer, Key: asked.dated, Since: asked.since}, asked.headers); err != nil {
+	if err := pr.attachDecided(c, answer, history.OrderQuery{Payer: payer, Key: asked.dated, Since: asked.since}, asked.headers); err != nil {
 		return err
 	}
 	if answer.Decided != nil && answer.Decided.Anchored != nil {
@@ -70,8 +70,8 @@ func (s *server) attachTable(c *call, answer *receiptproof.Records, payer chain.
 		return nil
 	}
 	if unproven != nil {
-		c.lane = s.reports // it reads the disk
-		unproven = prove(s.Store.ProveOldOrders)
+		c.lane = pr.reports // it reads the disk
+		unproven = prove(pr.Store.ProveOldOrders)
 	}
 	if errors.Is(unproven, ledger.ErrForgotten) || errors.Is(unproven, ledger.ErrProofTooLarge) {
 		return nil
@@ -89,8 +89,8 @@ func proveAfter(batch *chain.BatchHeader, prove orderProver, payer chain.Key, si
 	return &final.Orders, nil
 }
 
-func (s *server) attachStamp(answer *receiptproof.Records, payer chain.Key, undated chain.OrderKey) error {
-	view, err := s.Store.FinalOrdersOf(payer)
+func (pr *prover) attachStamp(answer *receiptproof.Records, payer chain.Key, undated chain.OrderKey) error {
+	view, err := pr.Store.FinalOrdersOf(payer)
 	if err != nil {
 		return err
 	}
@@ -98,23 +98,23 @@ func (s *server) attachStamp(answer *receiptproof.Records, payer chain.Key, unda
 	if !taken {
 		return err
 	}
-	table, err := proveAfter(&answer.Batch, s.Store.ProveOrders, payer, stamp.Second, chain.OrderRange{First: undated, Last: undated})
+	table, err := proveAfter(&answer.Batch, pr.Store.ProveOrders, payer, stamp.Second, chain.OrderRange{First: undated, Last: undated})
 	if err == nil {
 		answer.Stamp = &receiptproof.Stamp{Second: stamp.Second, Table: *table}
 	}
 	return err
 }
 
-func (s *server) attachDecided(c *call, answer *receiptproof.Records, q history.OrderQuery, headers int) error {
+func (pr *prover) attachDecided(c *call, answer *receiptproof.Records, q history.OrderQuery, headers int) error {
 	var deciding *api.AccountPayment
 	err := c.work(func() (err error) {
-		deciding, _, err = s.past.Deciding(q)
+		deciding, _, err = pr.past.Deciding(q)
 		return err
 	})
 	if err != nil || deciding == nil || deciding.Payment.OrderKey() != q.Key {
 		return err
 	}
-	p, err := s.proveAnywhere(c, deciding.Receipt.ID, headers)
+	p, err := pr.proveAnywhere(c, deciding.Receipt.ID, headers)
 	switch refusal, _ := errors.AsType[*api.Error](err); {
 	case refusal != nil && refusal.Code == api.CodeNoProof:
 		return history.ErrBusy // a reset has just discarded it
@@ -127,7 +127,7 @@ func (s *server) attachDecided(c *call, answer *receiptproof.Records, q history.
 		return nil
 	}
 	return c.work(func() (err error) {
-		answer.Decided, err = s.withBytes(deciding.Receipt.ID, p)
+		answer.Decided, err = pr.withBytes(deciding.Receipt.ID, p)
 		return err
 	})
 }

@@ -14,7 +14,7 @@ import (
 const scannedBatches, scannedPayments = 1024, 1 << 21
 
 // getDeposits answers as soon as it has a payment, or more to go through, or else when the wait is over.
-func (s *server) getDeposits(c *call) error {
+func (rd *reader) getDeposits(c *call) error {
 	limit, err := c.count("limit", defaultPage, maxPage)
 	if err != nil {
 		return err
@@ -23,13 +23,13 @@ func (s *server) getDeposits(c *call) error {
 	if err != nil {
 		return err
 	}
-	list, err := s.watchlists.open(c.r.PathValue("id"))
+	list, err := rd.watchlists.open(c.r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	defer s.watchlists.close(list)
-	w := &depositWatch{server: s, list: list, limit: limit, waits: wait > 0, page: api.AccountHistory{Next: s.cursorOf(c)}}
-	if err := s.pursue(c, w, wait); err != nil {
+	defer rd.watchlists.close(list)
+	w := &depositWatch{reader: rd, list: list, limit: limit, waits: wait > 0, page: api.AccountHistory{Next: rd.cursorOf(c)}}
+	if err := rd.pursue(c, w, wait); err != nil {
 		return err
 	}
 	return c.answer(func() (any, error) { return w.page, nil })
@@ -37,7 +37,7 @@ func (s *server) getDeposits(c *call) error {
 
 // A depositWatch is an inquiry for the next page of a watchlist.
 type depositWatch struct {
-	*server
+	*reader
 	list  *watchlist
 	limit int
 	waits bool
@@ -69,9 +69,9 @@ func (w *depositWatch) glance(seen, now *history.Chain) news {
 }
 
 // deposits returns the final payments that have paid a list's addresses since a cursor.
-func (s *server) deposits(c *call, list *watchlist, cursor string, limit int) (page api.AccountHistory, err error) {
+func (rd *reader) deposits(c *call, list *watchlist, cursor string, limit int) (page api.AccountHistory, err error) {
 	var stretch history.Stretch
-	if err := c.work(func() error { stretch, err = s.past.FinalAfter(cursor, scannedBatches); return err }); err != nil {
+	if err := c.work(func() error { stretch, err = rd.past.FinalAfter(cursor, scannedBatches); return err }); err != nil {
 		return page, err
 	}
 	page = api.AccountHistory{Payments: []api.AccountPayment{}, Next: stretch.After.String(), More: true, FromHeight: stretch.FromHeight}
@@ -80,7 +80,7 @@ func (s *server) deposits(c *call, list *watchlist, cursor string, limit int) (p
 		if scanned >= scannedPayments {
 			return page, nil
 		}
-		payees, err := cached(s, c, batch.ID, asPayees, payeesOf)
+		payees, err := cached(rd.backend, rd.encodings, c, batch.ID, asPayees, payeesOf)
 		if err != nil {
 			return page, err
 		}
@@ -91,7 +91,7 @@ func (s *server) deposits(c *call, list *watchlist, cursor string, limit int) (p
 		err = c.work(func() error {
 			indexes, err := list.matches(payees, from, limit-len(page.Payments))
 			for _, index := range indexes {
-				payment, err := s.past.PaymentAt(batch, index)
+				payment, err := rd.past.PaymentAt(batch, index)
 				if errors.Is(err, history.ErrGone) {
 					return history.ErrBusy // it has just been pruned
 				} else if err != nil {

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -12,30 +15,46 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 )
 
+// A door checks the payments and transactions that clients post, and lets them into the pool.
+type door struct {
+	*backend
+	// prover answers the posts that wait for their receipts.
+	prover  *prover
+	company company
+	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
+	sweeps rate.Sometimes
+}
+
+func newDoor(b *backend, prover *prover) *door {
+	d := &door{backend: b, prover: prover, sweeps: rate.Sometimes{Interval: time.Second}}
+	d.company.submit, d.company.lane = d.submit, b.payments
+	return d
+}
+
 // submit works out the outcome of each payment that is not refused already. Each step
 // takes all of them, so that they share its locks and their cache misses overlap.
-func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
-	now, lot, refusals := s.Now(), ledger.NewLot(s.chainID, payments, nil), make([]error, len(payments))
+func (d *door) submit(payments []chain.Payment, outcomes []api.Outcome) {
+	now, lot, refusals := d.Now(), ledger.NewLot(d.chainID, payments, nil), make([]error, len(payments))
 	for i := range payments {
 		if refusals[i] = checkForm(&payments[i]); outcomes[i].Error != nil {
 			refusals[i] = outcomes[i].Error
 		}
 	}
-	checked := s.Pool.Screen(now, lot, refusals)
-	s.checkSignatures(lot, checked, refusals)
-	answers := s.admit(now, unrefused(lot, refusals))
+	checked := d.Pool.Screen(now, lot, refusals)
+	d.checkSignatures(lot, checked, refusals)
+	answers := d.admit(now, unrefused(lot, refusals))
 	for i, err := range refusals {
 		if err == nil {
 			outcomes[i].Receipt, err, answers = answers[0].Receipt, answers[0].Err, answers[1:]
 		}
 		if err != nil {
-			outcomes[i].Error = s.explainRefusal(&payments[i], lot.IDs[i], err)
+			outcomes[i].Error = d.explainRefusal(&payments[i], lot.IDs[i], err)
 		}
 	}
-	s.settleFromArchive(payments, lot.IDs, outcomes)
+	d.settleFromArchive(payments, lot.IDs, outcomes)
 }
 
-func (s *server) checkSignatures(lot ledger.Lot, checked []bool, refusals []error) {
+func (d *door) checkSignatures(lot ledger.Lot, checked []bool, refusals []error) {
 	unchecked := make([]int, 0, lot.Len())
 	for i := range refusals {
 		if refusals[i] == nil && !checked[i] {
@@ -44,14 +63,14 @@ func (s *server) checkSignatures(lot ledger.Lot, checked []bool, refusals []erro
 	}
 	var signatures ledger.Signatures
 	signatures.AddSome(lot, unchecked)
-	for _, forged := range signatures.Forged(s.Verifier) {
+	for _, forged := range signatures.Forged(d.Verifier) {
 		i := unchecked[forged.Index]
 		if lot.Payments[i].Attached != nil {
 			refusals[i] = api.Refuse(api.CodeBadSignature, "a signature of transaction %s is not its keyholder's over the envelope's hash", lot.IDs[i])
 			continue
 		}
 		refusals[i] = api.Refuse(api.CodeBadSignature,
-			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], s.chainID)
+			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], d.chainID)
 	}
 }
 
@@ -63,14 +82,14 @@ func unrefused(lot ledger.Lot, refusals []error) ledger.Lot {
 }
 
 // admit takes payments whose signatures are good.
-func (s *server) admit(now chain.Time, lot ledger.Lot) []history.Answer {
-	admission := s.History.StartAdmission(now, lot)
-	s.checkPayments(lot, s.Pool.BatchTime(now), admission.Refusals)
+func (d *door) admit(now chain.Time, lot ledger.Lot) []history.Answer {
+	admission := d.History.StartAdmission(now, lot)
+	d.checkPayments(lot, d.Pool.BatchTime(now), admission.Refusals)
 	if slices.Contains(admission.Refusals, nil) {
-		s.Pool.SubmitLot(now, lot, admission.Refusals)
-		s.Wake()
+		d.Pool.SubmitLot(now, lot, admission.Refusals)
+		d.Wake()
 	}
-	answers := admission.End(s.pendingRoomFor(lot.Room()))
+	answers := admission.End(d.pendingRoomFor(lot.Room()))
 	for i, refusal := range admission.Refusals {
 		// One that the pool has let go is pending still, so the client must hear if it is refused when it comes again.
 		if answers[i].Err == nil && answers[i].Receipt.Status == chain.StatusPending && errors.Is(refusal, pool.ErrFull) {
@@ -81,22 +100,22 @@ func (s *server) admit(now chain.Time, lot ledger.Lot) []history.Answer {
 }
 
 // pendingRoomFor returns how many payments may be pending. Those that the pool has let go don't keep new ones out.
-func (s *server) pendingRoomFor(added int) int {
-	room := max(history.PendingRoom, 2*s.Pool.Stats().Room)
-	if s.History.Pending()+added > room {
-		s.sweeps.Do(func() { s.History.ForgetPending(s.Pool.Holds) })
+func (d *door) pendingRoomFor(added int) int {
+	room := max(history.PendingRoom, 2*d.Pool.Stats().Room)
+	if d.History.Pending()+added > room {
+		d.sweeps.Do(func() { d.History.ForgetPending(d.Pool.Holds) })
 	}
 	return room
 }
 
-func (s *server) explainRefusal(p *chain.Payment, id chain.Hash, err error) *api.Error {
+func (d *door) explainRefusal(p *chain.Payment, id chain.Hash, err error) *api.Error {
 	if full, ok := errors.AsType[*pool.Refusal](err); ok {
 		return overloaded(full, p.Kind())
 	}
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	}
-	return s.explain(about("payment", id, err), "/v1/payments")
+	return d.explain(about("payment", id, err), "/v1/payments")
 }
 
 // overloaded formats nothing, since a node may refuse most of what it is sent.

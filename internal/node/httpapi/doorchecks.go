@@ -34,25 +34,25 @@ var errKeyConverted = api.Refuse(api.CodeKeyConverted, "%v. This payment may hav
 var errConvertedAfterNonces = api.Refuse(api.CodeNonceUsed,
 	"the nonce may have been used before this node's history begins, perhaps by this very payment. Since then, %v", history.ErrConverted)
 
-func (s *server) headStanding(p *chain.Payment) ledger.Standing {
-	return s.Store.HeadStandings(1, func(int) *chain.Payment { return p })[0]
+func (b *backend) headStanding(p *chain.Payment) ledger.Standing {
+	return b.Store.HeadStandings(1, func(int) *chain.Payment { return p })[0]
 }
 
 // checkPayments gives checkPayment's refusals to the payments that have none yet.
-func (s *server) checkPayments(lot ledger.Lot, now chain.Time, refusals []error) {
-	heads := s.Store.HeadSenders(lot.Len(), lot.Sender)
+func (d *door) checkPayments(lot ledger.Lot, now chain.Time, refusals []error) {
+	heads := d.Store.HeadSenders(lot.Len(), lot.Sender)
 	payment := func(i int) *chain.Payment { return &lot.Payments[i] }
 	var atHead []ledger.Standing
 	if lot.Room() > lot.Len() {
-		atHead = s.Store.HeadStandings(lot.Len(), payment)
+		atHead = d.Store.HeadStandings(lot.Len(), payment)
 	}
-	for i, final := range s.Store.FinalStandings(lot.Len(), payment) {
+	for i, final := range d.Store.FinalStandings(lot.Len(), payment) {
 		switch p := payment(i); {
 		case refusals[i] != nil:
 		case p.Attached != nil:
-			refusals[i] = s.checkTransaction(p, atHead[i], final, now)
+			refusals[i] = d.checkTransaction(p, atHead[i], final, now)
 		default:
-			refusals[i] = s.checkPayment(p, heads[i], final, now)
+			refusals[i] = d.checkPayment(p, heads[i], final, now)
 		}
 	}
 }
@@ -69,17 +69,17 @@ func checkPayee(to chain.Key) error {
 
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal
 // is not a drop: the payment may have paid in history that this node lacks.
-func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger.Standing, now chain.Time) error {
+func (d *door) checkPayment(p *chain.Payment, head chain.Account, final ledger.Standing, now chain.Time) error {
 	exists := head.Nonce != ledger.NoAccount
 	if !exists {
 		head = chain.Account{}
 	}
 	anchored := func() chain.Account {
-		account, _, _ := s.Store.Final(p.From)
+		account, _, _ := d.Store.Final(p.From)
 		return account
 	}
 	next := func() uint64 { return max(head.Nonce, anchored().Nonce) }
-	window := uint64(max(nonceWindow, s.Pool.Rules().MaxBatch))
+	window := uint64(max(nonceWindow, d.Pool.Rules().MaxBatch))
 	switch badPayee := checkPayee(p.To); {
 	case !exists && final == ledger.NoSender:
 		return api.Refuse(api.CodeUnknownSender, "sender %s has no account; an account opens when it is first paid", p.From)
@@ -99,7 +99,7 @@ func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger
 	case p.Expiry() > now.Add(chain.MaxExpiry+expirySlack).Seconds():
 		return api.Refuse(api.CodeExpiryTooFar, "the payment expires at %s, over an hour ahead: it is now %d (Unix seconds)", describeExpiry(p), now.Seconds())
 	// A rollback lowers the sender's next nonce for a while, by at most the payments rolled back.
-	case p.Nonce > head.Nonce+window && p.Nonce > next()+window+s.summary().Orphaned:
+	case p.Nonce > head.Nonce+window && p.Nonce > next()+window+d.summary().Orphaned:
 		return api.Refuse(api.CodeNonceTooFar, "nonce %d is over %d ahead of the sender's next, which is %d", p.Nonce, window, next())
 	}
 	return nil

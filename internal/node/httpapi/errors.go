@@ -28,7 +28,7 @@ var (
 )
 
 // explain turns any error into one for a client.
-func (s *server) explain(err error, route string) *api.Error {
+func (b *backend) explain(err error, route string) *api.Error {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	}
@@ -49,11 +49,11 @@ func (s *server) explain(err error, route string) *api.Error {
 	case isBusy(err), is(context.Canceled), is(context.DeadlineExceeded):
 		code = api.CodeNotReady
 	default:
-		s.vitals.noteFailure(err)
-		if s.past.Past != nil {
-			s.past.Past.Suspect()
+		b.vitals.noteFailure(err)
+		if b.past.Past != nil {
+			b.past.Past.Suspect()
 		}
-		s.Log.Error("an API call failed", "route", route, "error", err)
+		b.Log.Error("an API call failed", "route", route, "error", err)
 		return api.Refuse(code, "this node could not read its own data; its log has the cause")
 	}
 	return api.Refuse(code, "%v", err)

@@ -17,7 +17,7 @@ import (
 // heartbeat is how often a quiet stream gets a comment, so that both ends notice a dead link.
 const heartbeat = 5 * time.Second
 
-func (s *server) getEvents(c *call) error {
+func (rd *reader) getEvents(c *call) error {
 	failed, err := c.flag("failed")
 	if err != nil {
 		return err
@@ -33,13 +33,13 @@ func (s *server) getEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	hold, err := s.streams.Take(c.client, 1)
+	hold, err := rd.streams.Take(c.client, 1)
 	if err != nil {
 		return err
 	}
 	defer hold.Release()
 	lastID := cmp.Or(strings.TrimSpace(c.r.Header.Get("Last-Event-ID")), c.query("last_event_id"))
-	follower, err := s.History.Follow(lastID, account)
+	follower, err := rd.History.Follow(lastID, account)
 	opening := []byte(": connected\n\n")
 	if err != nil {
 		gone := api.Refuse(api.CodeGone, "can't resume after event %.60q: %v. Connect without Last-Event-ID, "+
@@ -47,35 +47,35 @@ func (s *server) getEvents(c *call) error {
 		if !c.isEventSource() {
 			return gone
 		}
-		if follower, err = s.History.Follow("", account); err != nil {
+		if follower, err = rd.History.Follow("", account); err != nil {
 			return err
 		}
 		opening = appendRefusal(opening, "gap", gone)
 	}
 	c.openStream()
 	if c.r.Method != http.MethodHead {
-		s.stream(c, follower, opening, listed)
+		rd.stream(c, follower, opening, listed)
 	}
 	return nil
 }
 
 // stream sends events until the client leaves or is too slow. It just ends on
 // any failure: the client resumes, and is then told if that can't be done.
-func (s *server) stream(c *call, follower *history.Follower, opening []byte, batchesListed int) {
+func (rd *reader) stream(c *call, follower *history.Follower, opening []byte, batchesListed int) {
 	var cutsTold uint64
 	var unreadyBeats int // one is allowed, since a reset makes a node unready for a moment
 	beat := time.NewTicker(heartbeat)
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
-		changed := s.summary().Changed
+		changed := rd.summary().Changed
 		idle := false
 		unsent = nil
 		// One call may replay thousands of events, so each chunk takes a turn.
-		err := s.feeds.work(c.r.Context(), c.client, func() error {
+		err := rd.feeds.work(c.r.Context(), c.client, func() error {
 			events, caughtUp, err := follower.Next()
 			unsent, idle = appendEvents(nil, events, batchesListed), caughtUp
 			return err
 		})
-		stuck, now := s.isStuck(c.r.Context()), s.summary()
+		stuck, now := rd.isStuck(c.r.Context()), rd.summary()
 		if now.Ready {
 			unreadyBeats = 0
 		}
@@ -90,7 +90,7 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 		if refusal, ok := errors.AsType[*api.Error](err); isBusy(err) || (ok && refusal.Temporary()) {
 			retry = time.After(maxBusy / 16)
 		} else if err != nil {
-			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", s.explain(err, "/v1/events").Code))
+			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", rd.explain(err, "/v1/events").Code))
 			return
 		} else if !idle || len(unsent) > 0 {
 			continue
@@ -101,7 +101,7 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 		case <-beat.C:
 			unreadyBeats++
 			unsent = append(unsent, ": alive\n\n"...)
-		case <-s.stopping:
+		case <-rd.stopping:
 			return
 		case <-c.r.Context().Done():
 			return

@@ -8,14 +8,14 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-func (s *server) getExitProof(c *call) error {
+func (pr *prover) getExitProof(c *call) error {
 	var to chain.Key
 	if err := c.address(&to); err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
+	return pr.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			proof, err := s.Store.ProveExit(to)
+			proof, err := pr.Store.ProveExit(to)
 			if errors.Is(err, store.ErrNotFound) {
 				err = api.Refuse(api.CodeNoProof, "no withdrawal to %s is final", to)
 			}

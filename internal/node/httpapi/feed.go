@@ -15,16 +15,16 @@ import (
 const defaultFeedPage = 1000
 
 // getFeed answers as soon as it has a posting, or more to go through, or else when the wait is over.
-func (s *server) getFeed(c *call) error {
+func (rd *reader) getFeed(c *call) error {
 	limit, err := c.count("limit", defaultFeedPage, api.MaxFeedPage)
 	if err != nil {
 		return err
 	}
 	page := api.Feed{Postings: []api.Posting{}}
-	f := &feedWatch{server: s}
+	f := &feedWatch{reader: rd}
 	f.opening = func(run *api.GenesisRun, from uint64) {
 		var next api.Cursor
-		page.Postings, next = run.AppendPostings(page.Postings, s.Genesis, from, limit)
+		page.Postings, next = run.AppendPostings(page.Postings, rd.Genesis, from, limit)
 		f.next = next.String()
 	}
 	f.room = func(walked int) int {
@@ -34,7 +34,7 @@ func (s *server) getFeed(c *call) error {
 		return limit - len(page.Postings)
 	}
 	f.take = func(header *chain.BatchHeader, first int, entries []byte) error {
-		longer, err := api.AppendPostings(page.Postings, s.chainID, header, s.Store.RulesOf(header.Ref()), first, entries)
+		longer, err := api.AppendPostings(page.Postings, rd.chainID, header, rd.Store.RulesOf(header.Ref()), first, entries)
 		if err == nil {
 			page.Postings = longer
 		}
@@ -49,9 +49,9 @@ func (s *server) getFeed(c *call) error {
 }
 
 // getFeedProof answers with what the postings are made of, which a client can check.
-func (s *server) getFeedProof(c *call) error {
+func (rd *reader) getFeedProof(c *call) error {
 	var body []byte
-	f := &feedWatch{server: s, wholeBatches: true}
+	f := &feedWatch{reader: rd, wholeBatches: true}
 	f.opening = func(run *api.GenesisRun, _ uint64) { body = run.Append(nil) }
 	f.room = func(walked int) int {
 		if walked >= api.FeedProofEntries {
@@ -72,7 +72,7 @@ func (s *server) getFeedProof(c *call) error {
 
 // A feedWatch is an inquiry for what follows a cursor of the feed. Each look goes on where the last ended.
 type feedWatch struct {
-	*server
+	*reader
 	// wholeBatches has it go back to the start of its cursor's batch.
 	wholeBatches bool
 	// opening takes opening balances, and take some entries of a batch.
@@ -163,17 +163,17 @@ func (f *feedWatch) walk() error {
 }
 
 // finalEntries returns a final batch's header, and at most so many of its entries that follow a cursor.
-func (s *server) finalEntries(batch chain.BatchRef, after api.Cursor, most int) (chain.BatchHeader, []byte, error) {
+func (rd *reader) finalEntries(batch chain.BatchRef, after api.Cursor, most int) (chain.BatchHeader, []byte, error) {
 	var entries []byte
 	var err error
-	header, kept := s.Store.BatchHeader(batch.ID)
+	header, kept := rd.Store.BatchHeader(batch.ID)
 	if first := after.FirstIn(&header); !kept {
 		err = store.ErrNotFound
 	} else if count := min(most, int(header.Count)-first); count > 0 {
-		entries, err = s.Store.Entries(batch.ID, first, count)
+		entries, err = rd.Store.Entries(batch.ID, first, count)
 	}
-	entries, err = archive.OrArchived(s.past.Past, entries, err, func() (old []byte, err error) {
-		header, old, err = s.past.Past.Entries(batch, after, most)
+	entries, err = archive.OrArchived(rd.past.Past, entries, err, func() (old []byte, err error) {
+		header, old, err = rd.past.Past.Entries(batch, after, most)
 		return old, err
 	})
 	return header, entries, err

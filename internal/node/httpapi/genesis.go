@@ -19,11 +19,11 @@ type Genesis struct {
 	Validators    []chain.Validator `json:"validators"`
 }
 
-func (s *server) getGenesis(c *call) error {
-	g := s.Genesis
+func (rd *reader) getGenesis(c *call) error {
+	g := rd.Genesis
 	return c.answer(func() (any, error) {
 		return Genesis{
-			ChainID: s.chainID, Name: g.Name, Time: g.Time, Anchor: g.Anchor, Epoch: int64(g.Epoch), BlockInterval: int64(g.BlockInterval),
+			ChainID: rd.chainID, Name: g.Name, Time: g.Time, Anchor: g.Anchor, Epoch: int64(g.Epoch), BlockInterval: int64(g.BlockInterval),
 			Fee: g.Fee, FeeAccount: g.FeeAccount, MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, OrderTable: g.OrderTable, LedgerRoot: g.LedgerRoot,
 			Validators: g.Validators,
 		}, nil

@@ -10,7 +10,7 @@ import (
 )
 
 // getHeaders lets a client walk a long carry once, for all the proofs that lead through it.
-func (s *server) getHeaders(c *call) error {
+func (rd *reader) getHeaders(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
@@ -20,20 +20,20 @@ func (s *server) getHeaders(c *call) error {
 		return err
 	}
 	return c.answer(func() (any, error) {
-		headers, err := s.headers(id, limit)
+		headers, err := rd.headers(id, limit)
 		return api.Headers{Headers: headers}, about("batch", id, err)
 	})
 }
 
-func (s *server) headers(next chain.Hash, limit int) (page []chain.BatchHeader, err error) {
+func (rd *reader) headers(next chain.Hash, limit int) (page []chain.BatchHeader, err error) {
 	for len(page) < limit {
-		header, kept := s.Store.BatchHeader(next)
+		header, kept := rd.Store.BatchHeader(next)
 		if !kept {
-			header, kept = s.History.CarriedHeader(next)
+			header, kept = rd.History.CarriedHeader(next)
 		}
 		if !kept {
-			older, err := archive.OrArchived(s.past.Past, nil, store.ErrNotFound, func() ([]chain.BatchHeader, error) {
-				return s.past.Past.Headers(next, limit-len(page))
+			older, err := archive.OrArchived(rd.past.Past, nil, store.ErrNotFound, func() ([]chain.BatchHeader, error) {
+				return rd.past.Past.Headers(next, limit-len(page))
 			})
 			if page = append(page, older...); err != nil && (page == nil || !errors.Is(err, store.ErrNotFound)) {
 				return nil, err

@@ -32,7 +32,7 @@ func (c *call) wish() (wish, error) {
 		return wish{}, err
 	}
 	timeout, badTimeout := parseTimeout(c.query("timeout"))
-	if status != "" && c.server.onlyFollows.Load() {
+	if status != "" && c.backend.onlyFollows.Load() {
 		c.patience = min(timeout, maxPatience)
 	}
 	proof, badProof := c.flag("proof")
@@ -85,7 +85,7 @@ const (
 )
 
 // pursue looks until the inquiry is answered or its time is up. c.seen is then what the answer covers.
-func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
+func (b *backend) pursue(c *call, q inquiry, timeout time.Duration) error {
 	var done bool
 	look := func() (err error) {
 		if done, err = q.look(c); err == nil {
@@ -93,10 +93,10 @@ func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
 		}
 		return err
 	}
-	if err := s.whenSteady(c, look); err != nil || done {
+	if err := b.whenSteady(c, look); err != nil || done {
 		return err
 	}
-	release, err := s.startWaiting(c)
+	release, err := b.startWaiting(c)
 	if err != nil {
 		return err
 	}
@@ -108,34 +108,34 @@ func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
 		if c.seen.CutOff {
 			return errCutOff
 		}
-		found, err := s.sit(c, q, timer.C)
+		found, err := b.sit(c, q, timer.C)
 		switch {
 		case err != nil:
 			return err
-		case s.isStuck(c.r.Context()) || !s.summary().Ready:
+		case b.isStuck(c.r.Context()) || !b.summary().Ready:
 			return errNotReady
 		case found == answered:
 			return nil
 		}
-		if err := s.whenSteady(c, look); err != nil || done || found == noNews {
+		if err := b.whenSteady(c, look); err != nil || done || found == noNews {
 			return err
 		}
 	}
 }
 
 // startWaiting counts a call among those that wait, if its connection is one that others could want.
-func (s *server) startWaiting(c *call) (release func(), err error) {
+func (b *backend) startWaiting(c *call) (release func(), err error) {
 	if c.client.IsFileless() {
 		return func() {}, nil
 	}
-	hold, err := s.waiters.Take(c.client, 1)
+	hold, err := b.waiters.Take(c.client, 1)
 	return hold.Release, err
 }
 
 // sit waits in the room for news. There is none if the time is up.
-func (s *server) sit(c *call, q inquiry, timeout <-chan time.Time) (news, error) {
+func (b *backend) sit(c *call, q inquiry, timeout <-chan time.Time) (news, error) {
 	changed, found := c.seen.Changed, noNews
-	seat := s.room.enter(func(now *history.Chain) bool {
+	seat := b.room.enter(func(now *history.Chain) bool {
 		switch {
 		case !now.Ready || now.CutOff || now.Fork != c.seen.Fork:
 			found = worthALook
@@ -145,8 +145,8 @@ func (s *server) sit(c *call, q inquiry, timeout <-chan time.Time) (news, error)
 		}
 		return found != noNews
 	})
-	defer s.room.leave(seat)
-	if now := s.summary(); now.Changed != changed {
+	defer b.room.leave(seat)
+	if now := b.summary(); now.Changed != changed {
 		seat.look(&now)
 	}
 	select {
@@ -154,7 +154,7 @@ func (s *server) sit(c *call, q inquiry, timeout <-chan time.Time) (news, error)
 		return found, nil
 	case <-timeout:
 		return noNews, nil
-	case <-s.stopping:
+	case <-b.stopping:
 		return noNews, errStopping
 	case <-c.r.Context().Done():
 		return noNews, c.r.Context().Err()

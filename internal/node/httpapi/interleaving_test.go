@@ -67,7 +67,7 @@ func newStage(t *testing.T, keeps keeping) *stage {
 	}
 	if keeps == archivesAll || keeps == archiveIsShort {
 		s.whole = open()
-		must.Pass(t, s.whole.Take(t.Context(), recent{s.server}, 0))
+		must.Pass(t, s.whole.Take(t.Context(), recent{s.server.reader}, 0))
 		s.past = map[keeping]*archive.Archive{archivesAll: s.whole, archiveIsShort: open()}[keeps]
 	}
 	if keeps != keepsAll {

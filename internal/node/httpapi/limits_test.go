@@ -98,7 +98,7 @@ func TestOneSourceShutsNobodyOut(t *testing.T) {
 		{n.server.uploads, 1000, "POST /v1/payments", "Content-Length: 2000\r\n\r\n" + strings.Repeat(" ", 1000),
 			"POST /v1/payments", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body)},
 		{n.server.waiters, 1, wait + "1m", "\r\n", wait + "10ms", "\r\n"},
-		{n.server.streams, 1, "GET /v1/events", "\r\n", "GET /v1/events", "\r\n"},
+		{n.server.reader.streams, 1, "GET /v1/events", "\r\n", "GET /v1/events", "\r\n"},
 	} {
 		var hogs []*bufio.Reader
 		for i := range int64(4) {
@@ -209,7 +209,7 @@ func TestAFollowerThatGetsASeatHasAValidatorsLimitsAtOnce(t *testing.T) {
 
 func TestOnlyACallThatWaitsAtAFollowerQueuesForItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{lanes: newLanes(Limits{Workers: 1})}
+		s := &backend{lanes: newLanes(Limits{Workers: 1})}
 		s.payments.workers.TryEnter()
 		for _, c := range []struct {
 			onlyFollows bool
@@ -217,7 +217,7 @@ func TestOnlyACallThatWaitsAtAFollowerQueuesForItsTimeout(t *testing.T) {
 			queues      time.Duration
 		}{{false, "wait=final&timeout=9s", maxQueued}, {true, "timeout=9s", maxQueued}, {true, "wait=final&timeout=9s", 9 * time.Second}, {true, "wait=final&timeout=5m", maxPatience}} {
 			s.fit(c.onlyFollows)
-			post, began := &call{server: s, lane: s.payments, r: httptest.NewRequest(http.MethodPost, "/v1/payments?"+c.query, nil)}, time.Now()
+			post, began := &call{backend: s, lane: s.payments, r: httptest.NewRequest(http.MethodPost, "/v1/payments?"+c.query, nil)}, time.Now()
 			must.Pass(t, post.readQuery("/v1/payments"))
 			must.Get(post.wish())
 			if err := post.work(func() error { return nil }); err == nil || time.Since(began) != c.queues {

@@ -9,7 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-func (s *server) getListing(c *call) error {
+func (rd *reader) getListing(c *call) error {
 	var id chain.Hash
 	from, to := uint64(0), uint64(math.MaxUint64)
 	if err := cmp.Or(c.pathValue("id", &id), c.reference("from_reference", &from), c.reference("to_reference", &to)); err != nil {
@@ -19,9 +19,9 @@ func (s *server) getListing(c *call) error {
 		return api.Refuse(api.CodeBadRequest, "from_reference is %d, above to_reference, which is %d", from, to)
 	}
 	var err error
-	listing := s.History.RecentListing(id)
+	listing := rd.History.RecentListing(id)
 	if listing == nil {
-		if listing, err = cached(s, c, id, asListing, s.encodeListing); err != nil {
+		if listing, err = cached(rd.backend, rd.encodings, c, id, asListing, rd.encodeListing); err != nil {
 			return err
 		}
 	}
@@ -41,9 +41,9 @@ func (c *call) reference(name string, into *uint64) (err error) {
 	return nil
 }
 
-func (s *server) encodeListing(b *chain.Batch) (listing api.Listing, size int) {
+func (rd *reader) encodeListing(b *chain.Batch) (listing api.Listing, size int) {
 	listing = api.NewListing(b.Header.Parent, b.Len())
-	for i, id := range b.IDs(s.chainID) {
+	for i, id := range b.IDs(rd.chainID) {
 		listing = listing.Append(api.NewLine(b.Payment(i).Reference, &id, b.Paid(i)))
 	}
 	return listing, cap(listing)

@@ -33,15 +33,15 @@ func (m MemoryStatus) low() bool { return m.Limit > 0 && m.Ledger+m.wanted() > m
 // Full reports that more accounts would take the memory that the node needs to run.
 func (m MemoryStatus) Full() bool { return m.Limit > 0 && m.Ledger+m.wanted()/4*3 > m.Limit }
 
-func (s *server) memoryStatus() MemoryStatus {
-	return MemoryStatus{Ledger: s.Store.MemoryBytes(), Limit: s.MemoryLimit}
+func (con *console) memoryStatus() MemoryStatus {
+	return MemoryStatus{Ledger: con.Store.MemoryBytes(), Limit: con.MemoryLimit}
 }
 
-func (s *server) watchMemory(ctx context.Context) {
+func (con *console) watchMemory(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause) == nil; {
 		pause = weighEvery
-		if m := s.memoryStatus(); m.low() {
-			s.Log.Warn("the ledger is outgrowing this node's memory", "ledger_bytes", m.Ledger, "limit_bytes", m.Limit)
+		if m := con.memoryStatus(); m.low() {
+			con.Log.Warn("the ledger is outgrowing this node's memory", "ledger_bytes", m.Ledger, "limit_bytes", m.Limit)
 			pause = remindEvery
 		}
 	}

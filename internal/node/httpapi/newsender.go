@@ -13,21 +13,21 @@ const parsedBytes = 600
 
 // retryUnknownSenders takes a payment as soon as its sender's account appears: the payment that opened it may be in a
 // block that is still on its way here. A sender is called unknown only once the node has a block made after the call began.
-func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes []api.Outcome) error {
-	memory, err := s.uploads.Take(c.client, len(payments)*parsedBytes)
+func (d *door) retryUnknownSenders(c *call, payments []chain.Payment, outcomes []api.Outcome) error {
+	memory, err := d.uploads.Take(c.client, len(payments)*parsedBytes)
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
-	release, err := s.startWaiting(c)
+	release, err := d.startWaiting(c)
 	if err != nil {
 		return err
 	}
 	defer release()
-	began, first := s.Now(), s.summary()
-	timeout := time.After(api.NewSenderHoldAt(s.Pool.BlockInterval()))
-	for seen := first; ; seen = s.summary() {
-		if err := c.work(func() error { s.submitOpened(payments, outcomes); return nil }); err != nil {
+	began, first := d.Now(), d.summary()
+	timeout := time.After(api.NewSenderHoldAt(d.Pool.BlockInterval()))
+	for seen := first; ; seen = d.summary() {
+		if err := c.work(func() error { d.submitOpened(payments, outcomes); return nil }); err != nil {
 			return err
 		}
 		if fresh := seen.Height != first.Height && seen.Time >= began; fresh || !slices.ContainsFunc(outcomes, isUnknownSender) {
@@ -38,7 +38,7 @@ func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes
 		case <-timeout:
 			doubtUnknownSenders(outcomes)
 			return nil
-		case <-s.stopping:
+		case <-d.stopping:
 			return errStopping
 		case <-c.r.Context().Done():
 			return c.r.Context().Err()
@@ -51,19 +51,19 @@ func isUnknownSender(o api.Outcome) bool {
 }
 
 // submitOpened tries again the payments whose senders were unknown, and now have accounts.
-func (s *server) submitOpened(payments []chain.Payment, outcomes []api.Outcome) {
+func (d *door) submitOpened(payments []chain.Payment, outcomes []api.Outcome) {
 	var again []chain.Payment
 	var places []int
 	for i := range outcomes {
 		if !isUnknownSender(outcomes[i]) {
 			continue
 		}
-		if _, exists, _ := s.Store.Head(payments[i].From); exists {
+		if _, exists, _ := d.Store.Head(payments[i].From); exists {
 			again, places = append(again, payments[i]), append(places, i)
 		}
 	}
 	retried := make([]api.Outcome, len(again))
-	s.submit(again, retried)
+	d.submit(again, retried)
 	for n, outcome := range retried {
 		outcomes[places[n]] = outcome
 	}

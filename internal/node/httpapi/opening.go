@@ -20,19 +20,19 @@ type openingBalances struct {
 }
 
 // genesisRun returns the opening balances around an index of the ledger.
-func (s *server) genesisRun(c *call, index uint64) (run *api.GenesisRun, err error) {
-	if s.Accounts == nil {
+func (rd *reader) genesisRun(c *call, index uint64) (run *api.GenesisRun, err error) {
+	if rd.Accounts == nil {
 		return nil, errNoOpening
 	}
-	file, err := s.Accounts()
+	file, err := rd.Accounts()
 	if err != nil {
 		return nil, errNoOpening
 	}
 	defer file.Close()
-	o := &s.opening
+	o := &rd.opening
 	o.once.Do(func() {
 		o.made = make(chan struct{})
-		go s.indexOpening()
+		go rd.indexOpening()
 	})
 	select {
 	case <-o.made:
@@ -51,15 +51,15 @@ func (s *server) genesisRun(c *call, index uint64) (run *api.GenesisRun, err err
 
 var errNoOpening = api.Refuse(api.CodeGone, "this node has no sound accounts file, and so no opening balances; ask one that has, or put the file in this one's home")
 
-func (s *server) indexOpening() {
-	o := &s.opening
+func (rd *reader) indexOpening() {
+	o := &rd.opening
 	defer close(o.made)
 	var file io.ReadSeekCloser
-	if file, o.err = s.Accounts(); o.err == nil {
+	if file, o.err = rd.Accounts(); o.err == nil {
 		defer file.Close()
-		o.index, o.err = ledger.IndexOpening(s.life, file, s.Genesis)
+		o.index, o.err = ledger.IndexOpening(rd.life, file, rd.Genesis)
 	}
-	if o.err != nil && context.Cause(s.life) == nil {
-		s.Log.Warn("the accounts file is unsound, so the feed of postings has no opening balances until it is mended and the node restarts", "cause", o.err)
+	if o.err != nil && context.Cause(rd.life) == nil {
+		rd.Log.Warn("the accounts file is unsound, so the feed of postings has no opening balances until it is mended and the node restarts", "cause", o.err)
 	}
 }

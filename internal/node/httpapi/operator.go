@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -14,6 +15,14 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica"
 )
+
+// A console watches the node's own health, and reports on that and on the validators.
+type console struct {
+	*backend
+	uptimes   atomic.Pointer[map[chain.Key]Uptime]
+	last      lastOverview
+	lastGroup lastGroup
+}
 
 // An Overview answers GET /v1/overview. Its times are Unix milliseconds, or 0 if there is none.
 type Overview struct {
@@ -109,8 +118,8 @@ type lastOverview struct {
 	taken time.Time
 }
 
-func (s *server) getOverview(c *call) error {
-	overview, err := s.overview(c.r.Context())
+func (con *console) getOverview(c *call) error {
+	overview, err := con.overview(c.r.Context())
 	if err != nil {
 		return err
 	}
@@ -118,48 +127,48 @@ func (s *server) getOverview(c *call) error {
 }
 
 // overview returns the node's state and its warnings.
-func (s *server) overview(ctx context.Context) (Overview, error) {
-	seen, err := s.look(ctx)
+func (con *console) overview(ctx context.Context) (Overview, error) {
+	seen, err := con.look(ctx)
 	o := seen.overview
-	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
-	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
-	o.Memory, o.Archive, o.API = s.memoryStatus(), s.archiveStatus(), s.apiStatus()
-	if s.Certificate != nil {
-		c := s.Certificate()
+	o.CutOff, o.KeyInUse = con.summary().CutOff, con.Contact.keyInUse.Load()
+	o.LastFailure, o.IndexDamaged = chain.Time(con.vitals.failed.Load()), con.vitals.damaged.Load()
+	o.Memory, o.Archive, o.API = con.memoryStatus(), con.archiveStatus(), con.apiStatus()
+	if con.Certificate != nil {
+		c := con.Certificate()
 		o.CertificateEnds, o.certificateOverdue = c.Ends, c.Overdue
 	}
-	o.KeyRetired = s.Contact.KeyRetired()
-	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
-	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()
+	o.KeyRetired = con.Contact.KeyRetired()
+	o.Release, o.OtherRelease = release.Version(), con.Contact.otherRelease.Load()
+	o.PoolFull, o.PaymentWait, o.NewAccountWait = con.Pool.Full(), con.vitals.paymentWait.Load(), con.vitals.newAccountWait.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.
 	o.Warnings = o.Warn()
 	o.Now = chain.TimeOf(time.Now())
 	return o, err
 }
 
-func (s *server) look(ctx context.Context) (look, error) {
-	last := &s.last
+func (con *console) look(ctx context.Context) (look, error) {
+	last := &con.last
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if time.Since(last.taken) < overviewAge {
 		return last.look, nil
 	}
-	summary := s.summary()
+	summary := con.summary()
 	o := Overview{
-		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Signer: s.Contact.Signer(), Now: chain.TimeOf(time.Now()),
-		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
-		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
+		ChainID: con.chainID, Name: con.Genesis.Name, Node: con.Key, Signer: con.Contact.Signer(), Now: chain.TimeOf(time.Now()),
+		FirstHeight: summary.FirstHeight, PendingPayments: con.History.Pending(), OrphanedPayments: summary.Orphaned,
+		HeadTime: chain.Time(con.vitals.head.Load()), AnchorHeard: chain.Time(con.Contact.anchorHeard.Load()), AnchorLead: con.Contact.anchorLead.Load(),
 	}
 	var voters []replica.Voter
 	var candidates []replica.Candidate
 	var rules api.Rules
-	err := s.OnLoop(ctx, func(r Replica) {
+	err := con.OnLoop(ctx, func(r Replica) {
 		rules = remote.DescribeRules(r.AnchorLog())
 		o.BlockInterval, o.EpochLength = r.AnchorLog().Rules().BlockInterval.Milliseconds(), r.AnchorLog().EpochLength().Milliseconds()
 		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
 		o.CheckpointTime, o.FinalDue = proofTimes(r.AnchorLog(), summary.FinalHeight)
 		o.Standstill, o.Closed = r.AnchorLog().Standstill(), r.AnchorLog().Closed()
-		o.UnlistedMembers = unlistedMembers(r.AnchorLog(), s.AnchorURL)
+		o.UnlistedMembers = unlistedMembers(r.AnchorLog(), con.AnchorURL)
 	})
 	if err != nil {
 		return look{}, errStopping
@@ -173,15 +182,15 @@ func (s *server) look(ctx context.Context) (look, error) {
 	if summary.Fork < o.Fork {
 		o.Height = o.FinalHeight
 	}
-	o.SentriesDown = slices.DeleteFunc(slices.Clone(s.Sentries), func(sentry chain.Key) bool { return slices.Contains(o.Linked, sentry) })
-	if o.Height == 0 && o.Now < s.Genesis.Time {
-		o.Waiting = "the genesis time, " + time.UnixMilli(int64(s.Genesis.Time)).UTC().Format(time.RFC3339)
+	o.SentriesDown = slices.DeleteFunc(slices.Clone(con.Sentries), func(sentry chain.Key) bool { return slices.Contains(o.Linked, sentry) })
+	if o.Height == 0 && o.Now < con.Genesis.Time {
+		o.Waiting = "the genesis time, " + time.UnixMilli(int64(con.Genesis.Time)).UTC().Format(time.RFC3339)
 	}
-	if resets := s.History.Resets(); len(resets) > 0 {
+	if resets := con.History.Resets(); len(resets) > 0 {
 		o.LastReset = &resets[len(resets)-1]
 	}
-	o.Evidence = s.History.Cases()
-	s.noteAcknowledged(&o, &last.overview)
+	o.Evidence = con.History.Cases()
+	con.noteAcknowledged(&o, &last.overview)
 	validators := o.countVotes(voters)
 	validators.Candidates = candidates
 	last.look, last.taken = look{o, validators, rules}, time.Now()
@@ -210,8 +219,8 @@ func proofTimes(log *anchor.Log, final chain.Height) (last, due chain.Time) {
 }
 
 // getReadiness tells a balancer whether to send clients here.
-func (s *server) getReadiness(c *call) error {
-	overview, err := s.overview(c.r.Context())
+func (con *console) getReadiness(c *call) error {
+	overview, err := con.overview(c.r.Context())
 	if err != nil {
 		return err
 	}
@@ -225,10 +234,10 @@ func (s *server) getReadiness(c *call) error {
 	return c.send("text/plain; charset=utf-8", []byte(strings.Join(lines, "\n")+"\n"))
 }
 
-func (s *server) getResets(c *call) error {
-	return c.answer(func() (any, error) { return api.Resets{Resets: s.History.Resets()}, nil })
+func (con *console) getResets(c *call) error {
+	return c.answer(func() (any, error) { return api.Resets{Resets: con.History.Resets()}, nil })
 }
 
-func (s *server) getEvidence(c *call) error {
-	return c.answer(func() (any, error) { return api.Evidence{Evidence: s.History.Evidence()}, nil })
+func (con *console) getEvidence(c *call) error {
+	return c.answer(func() (any, error) { return api.Evidence{Evidence: con.History.Evidence()}, nil })
 }

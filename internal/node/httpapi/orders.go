@@ -16,7 +16,7 @@ import (
 )
 
 // postOrder takes one order, void or stop, and reports on its order, whoever's signing decides that.
-func (s *server) postOrder(c *call) error {
+func (d *door) postOrder(c *call) error {
 	wish, err := c.wish()
 	if err != nil {
 		return err
@@ -24,7 +24,7 @@ func (s *server) postOrder(c *call) error {
 	if _, err := c.second("since", 0); err != nil {
 		return err
 	}
-	p, err := s.takePost(c, plainForm, func(p *post) error {
+	p, err := d.takePost(c, plainForm, func(p *post) error {
 		if !p.single || (p.outcomes[0].Error == nil && !p.payments[0].Kind().NamesOrder()) {
 			return api.Refuse(api.CodeBadRequest, "this call takes one order, void or stop, as a JSON object; post any others to /v1/payments")
 		}
@@ -33,26 +33,26 @@ func (s *server) postOrder(c *call) error {
 	if err != nil {
 		return err
 	}
-	w := &orderWatch{server: s, wish: wish, query: history.QueryFor(&p.payments[0])}
-	w.noPlain = s.Store.FinalStandings(1, func(int) *chain.Payment { return &p.payments[0] })[0] == ledger.NoPlain
+	w := &orderWatch{prover: d.prover, wish: wish, query: history.QueryFor(&p.payments[0])}
+	w.noPlain = d.Store.FinalStandings(1, func(int) *chain.Payment { return &p.payments[0] })[0] == ledger.NoPlain
 	date, _ := c.second("since", w.query.Since) // it was checked above
 	w.query.Since = min(w.query.Since, date)
 	switch outcome := p.outcomes[0]; {
 	case outcome.Error == nil:
-		w.posted = s.watchReceipt(outcome.ID, wish)
+		w.posted = d.prover.watchReceipt(outcome.ID, wish)
 	case outcome.Error.Code != api.CodeOrderClosed && outcome.Error.Code != api.CodeExpired:
 		return outcome.Error
 	}
-	c.lane = s.reports
+	c.lane = d.reports
 	return w.send(c)
 }
 
-func (s *server) getOrder(c *call) error {
+func (pr *prover) getOrder(c *call) error {
 	wish, err := c.wish()
 	if err != nil {
 		return err
 	}
-	w := &orderWatch{server: s, wish: wish}
+	w := &orderWatch{prover: pr, wish: wish}
 	if err := c.address(&w.query.Payer); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (s *server) getOrder(c *call) error {
 }
 
 // getOrders proves all of a payer's final records in a range of keys, and what else decides those orders.
-func (s *server) getOrders(c *call) error {
+func (pr *prover) getOrders(c *call) error {
 	var payer chain.Key
 	if err := c.address(&payer); err != nil {
 		return err
@@ -87,11 +87,11 @@ func (s *server) getOrders(c *call) error {
 	if err != nil {
 		return err
 	}
-	prove := s.Store.ProveOrders
+	prove := pr.Store.ProveOrders
 	if old == "true" { // only on request, since such a proof can be longer than an earlier wallet reads
-		prove = s.Store.ProveOldOrders
+		prove = pr.Store.ProveOldOrders
 	}
-	return s.whenSteady(c, func() error {
+	return pr.whenSteady(c, func() error {
 		var final *store.FinalOrders
 		var list receiptproof.OrderList
 		err := c.work(func() (err error) {
@@ -105,7 +105,7 @@ func (s *server) getOrders(c *call) error {
 			return errNoAccount(payer)
 		}
 		if err == nil {
-			list.Table, err = s.anchorTable(c, final)
+			list.Table, err = pr.anchorTable(c, final)
 		}
 		if err != nil {
 			return err
@@ -126,8 +126,8 @@ func readTable(prove orderProver, payer chain.Key, since uint64, ranges ...chain
 	return final, view, err
 }
 
-func (s *server) anchorTable(c *call, final *store.FinalOrders) (*receiptproof.Orders, error) {
-	entry, err := s.entryFor(c, final.Block.Height)
+func (pr *prover) anchorTable(c *call, final *store.FinalOrders) (*receiptproof.Orders, error) {
+	entry, err := pr.entryFor(c, final.Block.Height)
 	return &receiptproof.Orders{Orders: final.Orders, Batch: final.Batch, Anchored: entry}, err
 }
 

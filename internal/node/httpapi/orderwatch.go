@@ -15,7 +15,7 @@ import (
 
 // An orderWatch is an inquiry for what became of one order.
 type orderWatch struct {
-	*server
+	*prover
 	wish  wish
 	query history.OrderQuery
 	// posted watches the payment that came with the call. It is nil if there is none.
@@ -75,7 +75,7 @@ func (w *orderWatch) read(covered *history.Chain) (err error) {
 	// The order may have been signed again, and is then alive for as long as that payment is.
 	alive := w.report.Posted != nil && w.report.Posted.Status != chain.StatusDropped
 	if alive && (w.report.Outcome == chain.OrderBarred || w.report.Outcome == chain.OrderStopped) {
-		renewed := orderWatch{server: w.server, report: receiptproof.OrderReport{Outcome: chain.OrderOpen, Posted: w.report.Posted}}
+		renewed := orderWatch{prover: w.prover, report: receiptproof.OrderReport{Outcome: chain.OrderOpen, Posted: w.report.Posted}}
 		renewed.query = history.QueryFor(&w.posted.record.Payment)
 		if err := renewed.findOutcome(); err != nil {
 			return err

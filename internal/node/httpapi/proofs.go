@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -16,11 +17,19 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-func (s *server) getProof(c *call) error {
-	return s.sendProof(c, func(_ chain.Hash, p *receiptproof.Proof) (any, error) { return p, nil })
+// A prover gives receipts, and the proofs of payments, orders and accounts.
+type prover struct {
+	*backend
+	// evidence holds what the proofs of one batch or block share. It is apart from the reader's cache, since one large batch in JSON would push it all out.
+	evidence *cache
+	logView  atomic.Pointer[logView]
 }
 
-func (s *server) sendProof(c *call, answer func(chain.Hash, *receiptproof.Proof) (any, error)) error {
+func (pr *prover) getProof(c *call) error {
+	return pr.sendProof(c, func(_ chain.Hash, p *receiptproof.Proof) (any, error) { return p, nil })
+}
+
+func (pr *prover) sendProof(c *call, answer func(chain.Hash, *receiptproof.Proof) (any, error)) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
@@ -33,10 +42,10 @@ func (s *server) sendProof(c *call, answer func(chain.Hash, *receiptproof.Proof)
 	if err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
-		p, err := s.proveAnywhere(c, id, headers)
+	return pr.whenSteady(c, func() error {
+		p, err := pr.proveAnywhere(c, id, headers)
 		if err == nil && rows != nil {
-			p.Rows, err = s.proveRows(c, &p.Batches[0], rows)
+			p.Rows, err = pr.proveRows(c, &p.Batches[0], rows)
 		}
 		if err != nil {
 			return about("payment", id, err)
@@ -59,15 +68,15 @@ func (c *call) rows() (indexes []uint32, err error) {
 	return indexes, nil
 }
 
-func (s *server) proveRows(c *call, batch *chain.BatchHeader, indexes []uint32) (rows *receiptproof.Rows, err error) {
+func (pr *prover) proveRows(c *call, batch *chain.BatchHeader, indexes []uint32) (rows *receiptproof.Rows, err error) {
 	if last := indexes[len(indexes)-1]; last >= batch.Count {
 		return nil, api.Refuse(api.CodeBadRequest, "the proof's batch has %d payments, so it has no row %d", batch.Count, last)
 	}
 	var tree *receiptproof.Tree
-	if id := batch.ID(); s.past.Past == nil || s.Store.HasBody(id) {
-		tree, err = s.recentTree(c, id, batch.Count)
+	if id := batch.ID(); pr.past.Past == nil || pr.Store.HasBody(id) {
+		tree, err = pr.recentTree(c, id, batch.Count)
 	} else {
-		err = c.work(func() error { tree, err = s.past.Past.Tree(id); return err })
+		err = c.work(func() error { tree, err = pr.past.Past.Tree(id); return err })
 	}
 	if err == nil {
 		err = c.work(func() error { rows, err = tree.Prove(indexes); return err })
@@ -78,18 +87,18 @@ func (s *server) proveRows(c *call, batch *chain.BatchHeader, indexes []uint32) 
 	return rows, err
 }
 
-func (s *server) recentTree(c *call, id chain.Hash, count uint32) (tree *receiptproof.Tree, err error) {
+func (pr *prover) recentTree(c *call, id chain.Hash, count uint32) (tree *receiptproof.Tree, err error) {
 	tree = &receiptproof.Tree{
-		ChainID: s.chainID, Count: count, GroupHeight: chain.ReceiptGroupHeight,
-		Read: func(first, count int) ([]byte, error) { return s.Store.Entries(id, first, count) },
+		ChainID: pr.chainID, Count: count, GroupHeight: chain.ReceiptGroupHeight,
+		Read: func(first, count int) ([]byte, error) { return pr.Store.Entries(id, first, count) },
 	}
 	key := cacheKey{id, asTops}
-	if groups := s.Store.ReceiptGroups(id); groups != nil && s.evidence.get(key) == nil {
-		s.evidence.put(key, chain.NewMerkleTree(groups), treeBytes(len(groups)))
+	if groups := pr.Store.ReceiptGroups(id); groups != nil && pr.evidence.get(key) == nil {
+		pr.evidence.put(key, chain.NewMerkleTree(groups), treeBytes(len(groups)))
 	}
 	if count > 1<<chain.ReceiptGroupHeight {
-		tree.Tops, err = cached(s, c, id, asTops, func(b *chain.Batch) (chain.MerkleTree, int) {
-			tops := slices.Clone(b.ReceiptTree(s.chainID)[chain.ReceiptGroupHeight:]) // or the lower levels would stay too
+		tree.Tops, err = cached(pr.backend, pr.evidence, c, id, asTops, func(b *chain.Batch) (chain.MerkleTree, int) {
+			tops := slices.Clone(b.ReceiptTree(pr.chainID)[chain.ReceiptGroupHeight:]) // or the lower levels would stay too
 			return tops, treeBytes(len(tops[0]))
 		})
 	}
@@ -99,10 +108,10 @@ func (s *server) recentTree(c *call, id chain.Hash, count uint32) (tree *receipt
 func treeBytes(leaves int) int { return 2 * len(chain.Hash{}) * leaves }
 
 // proveAnywhere proves an outcome from recent history or the archive, with up to so many headers.
-func (s *server) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptproof.Proof, error) {
-	p, err := s.prove(c, id)
-	p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
-		err = c.work(func() error { old, err = s.past.ProveArchived(id, headers); return err })
+func (pr *prover) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptproof.Proof, error) {
+	p, err := pr.prove(c, id)
+	p, err = archive.OrArchived(pr.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
+		err = c.work(func() error { old, err = pr.past.ProveArchived(id, headers); return err })
 		return old, err
 	})
 	if err != nil {
@@ -115,10 +124,10 @@ func (s *server) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptpro
 var errNoProofOfDrop = api.Refuse(api.CodeNoProof, "it is dropped, and only its payer's records or orders can prove what became of a transaction's order")
 
 // prove returns history.ErrBusy if a reset or pruning comes between its steps.
-func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
+func (pr *prover) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	var record history.Record
 	err := c.work(func() (err error) {
-		record, err = s.History.Record(id)
+		record, err = pr.History.Record(id)
 		return err
 	})
 	if err != nil {
@@ -131,14 +140,14 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	case !receipt.Status.Decided():
 		return nil, api.Refuse(api.CodeNoProof, "payment %s is %s, so there is no outcome to prove yet", id, receipt.Status)
 	case receipt.Height != 0:
-		first, err = s.proveInclusion(c, p, &receipt)
+		first, err = pr.proveInclusion(c, p, &receipt)
 	case !record.Payment.Signed() || record.Payment.Attached != nil:
 		return nil, errNoProofOfDrop
 	case record.Rival != nil:
-		first, err = s.proveInclusion(c, p, record.Rival)
+		first, err = pr.proveInclusion(c, p, record.Rival)
 	default:
 		err = c.work(func() (err error) {
-			first, err = s.proveUnused(p)
+			first, err = pr.proveUnused(p)
 			return err
 		})
 	}
@@ -149,45 +158,45 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	}
 	var block *chain.Header
 	if receipt.Status.Settled() {
-		block, err = s.attachAnchored(c, p, first.Seq)
+		block, err = pr.attachAnchored(c, p, first.Seq)
 	} else {
 		p.Parent = record.Parent
-		block, err = s.attachCertificate(c, p, &receipt)
+		block, err = pr.attachCertificate(c, p, &receipt)
 	}
 	if err != nil {
 		return nil, err
 	}
 	err = c.work(func() (err error) {
-		p.Batches, err = s.batchesFrom(first, block.Tip)
+		p.Batches, err = pr.batchesFrom(first, block.Tip)
 		return err
 	})
-	if errors.Is(err, history.ErrBusy) && receipt.Height != 0 && receipt.Height < s.History.Chain().FirstHeight {
+	if errors.Is(err, history.ErrBusy) && receipt.Height != 0 && receipt.Height < pr.History.Chain().FirstHeight {
 		return nil, fmt.Errorf("%w: it holds the payment, but skipped the block that was anchored with it, so ask another node or an archive for the proof", history.ErrGone)
 	}
 	return p, err
 }
 
-func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receipt) (chain.BatchHeader, error) {
-	header, kept := s.Store.BatchHeader(at.Batch)
+func (pr *prover) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receipt) (chain.BatchHeader, error) {
+	header, kept := pr.Store.BatchHeader(at.Batch)
 	if !kept {
 		return header, store.ErrNotFound
 	}
-	tree, err := s.recentTree(c, at.Batch, header.Count)
+	tree, err := pr.recentTree(c, at.Batch, header.Count)
 	if err == nil {
 		err = c.work(func() error { p.Inclusion, err = tree.Include(at.Index); return err })
 	}
-	if err == nil && at.ID != p.Payment.ID(s.chainID) {
+	if err == nil && at.ID != p.Payment.ID(pr.chainID) {
 		p.Inclusion.Rival = new(chain.Payment)
-		*p.Inclusion.Rival, _, err = s.Store.Entry(at.Batch, int(at.Index))
+		*p.Inclusion.Rival, _, err = pr.Store.Entry(at.Batch, int(at.Index))
 	}
 	return header, err
 }
 
 // proveUnused shows from the final state that a payment never entered.
-func (s *server) proveUnused(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	prove := s.proveUnusedNonce
+func (pr *prover) proveUnused(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	prove := pr.proveUnusedNonce
 	if p.Payment.Kind().NamesOrder() {
-		prove = s.proveUnusedOrder
+		prove = pr.proveUnusedOrder
 	}
 	header, err := prove(p)
 	if errors.Is(err, store.ErrNotFound) {
@@ -196,8 +205,8 @@ func (s *server) proveUnused(p *receiptproof.Proof) (chain.BatchHeader, error) {
 	return header, err
 }
 
-func (s *server) proveUnusedOrder(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	final, view, err := readTable(s.Store.ProveOrders, p.Payment.From, p.Payment.Since(), p.Payment.OrderKey().Ranges()...)
+func (pr *prover) proveUnusedOrder(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	final, view, err := readTable(pr.Store.ProveOrders, p.Payment.From, p.Payment.Since(), p.Payment.OrderKey().Ranges()...)
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}
@@ -208,8 +217,8 @@ func (s *server) proveUnusedOrder(p *receiptproof.Proof) (chain.BatchHeader, err
 	return final.Batch, nil
 }
 
-func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	account, err := s.Store.ProveAccount(p.Payment.From)
+func (pr *prover) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	account, err := pr.Store.ProveAccount(p.Payment.From)
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}
@@ -221,14 +230,14 @@ func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, err
 }
 
 // attachCertificate visits the replica's loop once for each block.
-func (s *server) attachCertificate(c *call, p *receiptproof.Proof, at *chain.Receipt) (*chain.Header, error) {
+func (pr *prover) attachCertificate(c *call, p *receiptproof.Proof, at *chain.Receipt) (*chain.Header, error) {
 	key := cacheKey{chain.Digest("block", nil, uint64(at.Fork), uint64(at.Height)), asCertificate}
-	if p.Certificate, _ = s.evidence.get(key).(*chain.Certificate); p.Certificate != nil {
+	if p.Certificate, _ = pr.evidence.get(key).(*chain.Certificate); p.Certificate != nil {
 		return &p.Certificate.Header, nil
 	}
 	var read func() (*chain.Certificate, error)
 	var ok bool
-	if err := s.OnLoop(c.r.Context(), func(r Replica) { read, ok = r.Certificate(at.Height) }); err != nil {
+	if err := pr.OnLoop(c.r.Context(), func(r Replica) { read, ok = r.Certificate(at.Height) }); err != nil {
 		return nil, errStopping
 	}
 	if !ok {
@@ -239,23 +248,23 @@ func (s *server) attachCertificate(c *call, p *receiptproof.Proof, at *chain.Rec
 		return nil, err
 	}
 	if p.Certificate.Header.Fork == at.Fork { // a reset may have come between
-		s.evidence.put(key, p.Certificate, 2*len(chain.Signature{})*len(p.Certificate.Signatures))
+		pr.evidence.put(key, p.Certificate, 2*len(chain.Signature{})*len(p.Certificate.Signatures))
 	}
 	return &p.Certificate.Header, nil
 }
 
 // attachAnchored finds the first accepted proof that reaches a batch.
-func (s *server) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (_ *chain.Header, err error) {
-	if p.Anchored, err = s.firstAnchored(c, func(block *chain.Header) bool { return block.Tip.Seq >= seq }); err != nil {
+func (pr *prover) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (_ *chain.Header, err error) {
+	if p.Anchored, err = pr.firstAnchored(c, func(block *chain.Header) bool { return block.Tip.Seq >= seq }); err != nil {
 		return nil, err
 	}
 	return p.Anchored.Proof, nil
 }
 
 // batchesFrom returns the headers from first up to tip.
-func (s *server) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) (headers []chain.BatchHeader, err error) {
+func (pr *prover) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) (headers []chain.BatchHeader, err error) {
 	for tip.Seq >= first.Seq {
-		header, ok := s.Store.BatchHeader(tip.ID)
+		header, ok := pr.Store.BatchHeader(tip.ID)
 		if !ok {
 			break
 		}

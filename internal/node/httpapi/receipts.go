@@ -12,7 +12,7 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 )
 
-func (s *server) getReceipt(c *call) error {
+func (pr *prover) getReceipt(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
@@ -21,19 +21,19 @@ func (s *server) getReceipt(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.sendReceipt(c, id, wish)
+	return pr.sendReceipt(c, id, wish)
 }
 
-func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
-	q := s.watchReceipt(id, wish)
-	if err := s.pursue(c, q, wish.timeout); err != nil {
+func (pr *prover) sendReceipt(c *call, id chain.Hash, wish wish) error {
+	q := pr.watchReceipt(id, wish)
+	if err := pr.pursue(c, q, wish.timeout); err != nil {
 		return err
 	}
 	if q.err != nil {
 		return about("payment", id, q.err)
 	}
 	record := &q.record
-	s.addReason(record)
+	pr.addReason(record)
 	body := record.Receipt.AppendJSON(make([]byte, 0, 320))
 	if record.WaitsFor != nil {
 		body = fmt.Appendf(body[:len(body)-1], `,"waits_for_nonce":%d}`, *record.WaitsFor)
@@ -45,7 +45,7 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 		body = fmt.Appendf(body[:len(body)-1], `,"transaction":"%s"}`, transaction)
 	}
 	if wish.proof && record.Receipt.Status.Paid() {
-		proof, err := s.encodeProof(c, id, wish.headers)
+		proof, err := pr.encodeProof(c, id, wish.headers)
 		if err != nil {
 			return about("payment", id, err)
 		}
@@ -54,10 +54,10 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	return c.send(jsonType, append(body, '\n'))
 }
 
-func (s *server) encodeProof(c *call, id chain.Hash, headers int) (text []byte, err error) {
-	c.lane = s.proofs
-	err = s.whenSteady(c, func() error {
-		p, err := s.proveAnywhere(c, id, headers)
+func (pr *prover) encodeProof(c *call, id chain.Hash, headers int) (text []byte, err error) {
+	c.lane = pr.proofs
+	err = pr.whenSteady(c, func() error {
+		p, err := pr.proveAnywhere(c, id, headers)
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func (s *server) encodeProof(c *call, id chain.Hash, headers int) (text []byte, 
 
 // A receiptWatch is an inquiry for one receipt.
 type receiptWatch struct {
-	*server
+	*prover
 	wish  wish
 	watch *archive.Watch
 	// record and err are what it last found.
@@ -80,8 +80,8 @@ type receiptWatch struct {
 	resetting bool
 }
 
-func (s *server) watchReceipt(id chain.Hash, wish wish) *receiptWatch {
-	return &receiptWatch{server: s, wish: wish, watch: s.past.Watch(id)}
+func (pr *prover) watchReceipt(id chain.Hash, wish wish) *receiptWatch {
+	return &receiptWatch{prover: pr, wish: wish, watch: pr.past.Watch(id)}
 }
 
 func (w *receiptWatch) look(c *call) (bool, error) {
@@ -128,29 +128,29 @@ func (w *receiptWatch) isAnswered() bool {
 
 // addReason leaves out a payment that is pending only because its batch is not yet announced, which the pool may never have had.
 // During a reset it leaves out all, since the pool may have let one go for a batch that is about to be carried.
-func (s *server) addReason(record *history.Record) {
-	if record.Receipt.Status != chain.StatusPending || s.History.Resetting() {
+func (pr *prover) addReason(record *history.Record) {
+	if record.Receipt.Status != chain.StatusPending || pr.History.Resetting() {
 		return
 	}
-	if _, postedHere := s.History.Remembered(record.Receipt.ID); postedHere {
-		record.Receipt.Reason = s.Pool.Why(s.Now(), &record.Payment, record.Receipt.ID)
+	if _, postedHere := pr.History.Remembered(record.Receipt.ID); postedHere {
+		record.Receipt.Reason = pr.Pool.Why(pr.Now(), &record.Payment, record.Receipt.ID)
 	}
 	if record.Receipt.Reason == chain.ReasonRevokedGap {
-		record.Receipt.Gap = s.Pool.Gap(&record.Payment)
+		record.Receipt.Gap = pr.Pool.Gap(&record.Payment)
 	}
 }
 
-func (s *server) getDetails(c *call) error {
+func (pr *prover) getDetails(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
+	return pr.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			record, err := s.past.Watch(id).Record()
-			s.addReason(&record)
+			record, err := pr.past.Watch(id).Record()
+			pr.addReason(&record)
 			payment := api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}
-			return api.Details{AccountPayment: payment, Timing: s.History.Timing(&record.Receipt)}, about("payment", id, err)
+			return api.Details{AccountPayment: payment, Timing: pr.History.Timing(&record.Receipt)}, about("payment", id, err)
 		})
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // getRecords proves an account's settings, and the orders and the grants that the call names. That is all that a wallet must know to sign.
-func (s *server) getRecords(c *call) error {
+func (pr *prover) getRecords(c *call) error {
 	orders, err := c.recordKeys("orders", tx.KindOrder)
 	if err != nil {
 		return err
@@ -28,12 +28,12 @@ func (s *server) getRecords(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.sendRecords(c, append(orders, grants...), asked)
+	return pr.sendRecords(c, append(orders, grants...), asked)
 }
 
 // getGrants proves all of an account's grants and holds, and so all the money that it has besides its balance.
-func (s *server) getGrants(c *call) error {
-	return s.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}}, tableWish{})
+func (pr *prover) getGrants(c *call) error {
+	return pr.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}}, tableWish{})
 }
 
 func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err error) {
@@ -55,15 +55,15 @@ func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err er
 	return queries, nil
 }
 
-func (s *server) sendRecords(c *call, queries []tx.Query, asked tableWish) error {
+func (pr *prover) sendRecords(c *call, queries []tx.Query, asked tableWish) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
 	}
-	return s.whenSteady(c, func() error {
+	return pr.whenSteady(c, func() error {
 		var final *store.FinalRecords
 		switch err := c.work(func() (err error) {
-			final, err = s.Store.ProveRecords(address, append([]tx.Query{{Kind: tx.KindSettings}}, queries...)...)
+			final, err = pr.Store.ProveRecords(address, append([]tx.Query{{Kind: tx.KindSettings}}, queries...)...)
 			return err
 		}); {
 		case errors.Is(err, store.ErrNotFound):
@@ -74,9 +74,9 @@ func (s *server) sendRecords(c *call, queries []tx.Query, asked tableWish) error
 			return err
 		}
 		answer := receiptproof.Records{Proof: final.Records, Batch: final.Batch}
-		err := s.attachTable(c, &answer, address, asked)
+		err := pr.attachTable(c, &answer, address, asked)
 		if err == nil {
-			answer.Anchored, err = s.entryFor(c, final.Block.Height)
+			answer.Anchored, err = pr.entryFor(c, final.Block.Height)
 		}
 		if err != nil {
 			return err

@@ -21,8 +21,8 @@ var closedLongAgo = []api.Code{api.CodeNonceUsed, api.CodeKeyConverted, api.Code
 var errSearched = tryLater("this call has had its share of searches in the archive; send the payment again")
 
 // settleFromArchive gives a receipt to each payment that was refused because its nonce or order was closed before recent history.
-func (s *server) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {
-	if s.past.Past == nil {
+func (d *door) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {
+	if d.past.Past == nil {
 		return
 	}
 	searches := 0
@@ -34,15 +34,15 @@ func (s *server) settleFromArchive(payments []chain.Payment, ids []chain.Hash, o
 			outcomes[i].Error = errSearched
 			continue
 		}
-		found, err := s.past.Past.Payment(ids[i])
+		found, err := d.past.Past.Payment(ids[i])
 		if errors.Is(err, history.ErrUnknown) {
 			searches += nonceSearches
-			found.Receipt, err = s.past.Replaced(&payments[i], ids[i])
+			found.Receipt, err = d.past.Replaced(&payments[i], ids[i])
 		}
 		if err == nil {
 			outcomes[i] = api.Outcome{Receipt: found.Receipt}
 		} else if !errors.Is(err, history.ErrUnknown) {
-			outcomes[i].Error = s.explain(about("payment", ids[i], err), "/v1/payments")
+			outcomes[i].Error = d.explain(about("payment", ids[i], err), "/v1/payments")
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package httpapi
 
-func (s *server) getRules(c *call) error {
-	seen, err := s.look(c.r.Context())
+func (con *console) getRules(c *call) error {
+	seen, err := con.look(c.r.Context())
 	if err != nil {
 		return err
 	}

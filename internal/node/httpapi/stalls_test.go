@@ -49,7 +49,7 @@ func TestANodeWhoseIndexHasStalledSaysSo(t *testing.T) {
 				wantRefusal(t, got, http.StatusServiceUnavailable, api.CodeNotReady, "")
 			}
 			wantRefusal(t, <-waiting, http.StatusServiceUnavailable, api.CodeNotReady, "")
-			waitUntil(t, "the stream has ended", func() bool { return n.server.streams.Used() == 0 })
+			waitUntil(t, "the stream has ended", func() bool { return n.server.reader.streams.Used() == 0 })
 			if e := next(); e.name != "" {
 				t.Errorf("the stream gave %+v", e)
 			}
@@ -172,7 +172,7 @@ func TestAStuckLoopEndsWaitsAndStreamsThatAreOpen(t *testing.T) {
 	wantRefusal(t, n.do(http.MethodGet, path+"10ms", nil), http.StatusServiceUnavailable, api.CodeNotReady, "")
 	waitUntil(t, "the wait has ended", func() bool { return n.server.waiters.Used() == 0 })
 	wantRefusal(t, <-waiting, http.StatusServiceUnavailable, api.CodeNotReady, "")
-	waitUntil(t, "the stream has ended", func() bool { return n.server.streams.Used() == 0 })
+	waitUntil(t, "the stream has ended", func() bool { return n.server.reader.streams.Used() == 0 })
 }
 
 func TestAStreamEndsAtANodeThatStaysUnready(t *testing.T) {
@@ -181,5 +181,5 @@ func TestAStreamEndsAtANodeThatStaysUnready(t *testing.T) {
 	n := newTestNode(t)
 	n.events("", "")
 	n.History.SetState(history.State{})
-	waitUntil(t, "the stream has ended", func() bool { return n.server.streams.Used() == 0 })
+	waitUntil(t, "the stream has ended", func() bool { return n.server.reader.streams.Used() == 0 })
 }

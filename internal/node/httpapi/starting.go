@@ -14,19 +14,19 @@ const startPatience = 2 * time.Second
 
 // becomesReady holds a post while the whole chain is starting. Its sender would find no
 // better node, and would still be backing off when the first blocks are made.
-func (s *server) becomesReady(r *http.Request) bool {
-	now := s.summary()
+func (b *backend) becomesReady(r *http.Request) bool {
+	now := b.summary()
 	if !now.AllWait || r.Method != http.MethodPost {
 		return now.Ready
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), startPatience)
 	defer cancel()
-	for ; !now.Ready; now = s.summary() {
+	for ; !now.Ready; now = b.summary() {
 		select {
 		case <-now.Changed:
 		case <-ctx.Done():
 			return false
-		case <-s.stopping:
+		case <-b.stopping:
 			return false
 		}
 	}
@@ -48,8 +48,8 @@ func (c *Contact) StartWarnings() []Warning {
 	})
 }
 
-func (s *server) notReady() error {
-	if causes := s.Contact.StartWarnings(); s.History == nil && len(causes) > 0 {
+func (b *backend) notReady() error {
+	if causes := b.Contact.StartWarnings(); b.History == nil && len(causes) > 0 {
 		return api.Refuse(api.CodeNotReady, "this node can't start. %s", strings.TrimSuffix(causes[0].Message, "."))
 	}
 	return errNotReady

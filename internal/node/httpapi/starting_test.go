@@ -27,7 +27,7 @@ func TestOnlyAPostWaitsForTheWholeChainToStart(t *testing.T) {
 			now.Store(&history.Chain{State: history.State{AllWait: test.allWait}, Changed: make(chan struct{})})
 			start := time.AfterFunc(test.readyAfter, func() { close(now.Swap(&history.Chain{State: history.State{Ready: true}}).Changed) })
 			defer start.Stop()
-			s, began := &server{summary: func() history.Chain { return *now.Load() }}, time.Now()
+			s, began := &backend{summary: func() history.Chain { return *now.Load() }}, time.Now()
 			if ready := s.becomesReady(httptest.NewRequest(test.method, "/", nil)); ready != test.ready || time.Since(began) != test.took {
 				t.Errorf("%s: ready is %t after %s", name, ready, time.Since(began))
 			}

@@ -17,12 +17,12 @@ const (
 
 // whenSteady repeats try, for a short while, as long as the ledger is between two announced states.
 // It also repeats a try that a reset came into, whose reads may be of two forks.
-func (s *server) whenSteady(c *call, try func() error) error {
+func (b *backend) whenSteady(c *call, try func() error) error {
 	defer func(was bool) { c.repeats = was }(c.repeats)
 	c.repeats = true
 	var waited time.Duration
 	for pause := busyPoll; ; pause = min(2*pause, maxBusy/16) {
-		c.seen = s.summary()
+		c.seen = b.summary()
 		err := try()
 		if err == nil {
 			return nil
@@ -36,7 +36,7 @@ func (s *server) whenSteady(c *call, try func() error) error {
 		select {
 		case <-c.seen.Changed:
 		case <-time.After(pause):
-		case <-s.stopping:
+		case <-b.stopping:
 			return errStopping
 		case <-c.r.Context().Done():
 			return c.r.Context().Err()
@@ -47,7 +47,7 @@ func (s *server) whenSteady(c *call, try func() error) error {
 
 // checkSteady fails if what the call has read since c.seen can't be given as an answer.
 func (c *call) checkSteady() error {
-	switch now := c.server.summary(); {
+	switch now := c.backend.summary(); {
 	case !now.Ready:
 		return errNotReady
 	case now.Fork != c.seen.Fork:
@@ -57,7 +57,7 @@ func (c *call) checkSteady() error {
 }
 
 // isStuck is for calls that last, since the summary stands still with the loop. New calls are refused before they get here.
-func (s *server) isStuck(ctx context.Context) bool { return s.Leased != nil && !s.Leased(ctx) }
+func (b *backend) isStuck(ctx context.Context) bool { return b.Leased != nil && !b.Leased(ctx) }
 
 var errNotCovered = fmt.Errorf("%w: a block came during the search", history.ErrBusy)
 

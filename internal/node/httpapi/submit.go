@@ -8,14 +8,14 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-func (s *server) postPayments(c *call) error { return s.postAll(c, plainForm) }
+func (d *door) postPayments(c *call) error { return d.postAll(c, plainForm) }
 
-func (s *server) postAll(c *call, form bodyForm) error {
+func (d *door) postAll(c *call, form bodyForm) error {
 	wish, err := c.wish()
 	if err != nil {
 		return err
 	}
-	p, err := s.takePost(c, form, func(p *post) error {
+	p, err := d.takePost(c, form, func(p *post) error {
 		if (wish.status != "" || wish.proof) && !p.single {
 			return api.Refuse(api.CodeBadRequest, "only a post of one %s, as a JSON object, can wait for its receipt", form.name)
 		}
@@ -29,8 +29,8 @@ func (s *server) postAll(c *call, form bodyForm) error {
 		return p.outcomes[0].Error
 	}
 	if p.single && p.outcomes[0].Error == nil && (wish.proof || wish.status != "" && !p.outcomes[0].Status.Settled()) {
-		c.lane = s.lookups
-		return s.sendReceipt(c, p.outcomes[0].ID, wish)
+		c.lane = d.lookups
+		return d.prover.sendReceipt(c, p.outcomes[0].ID, wish)
 	}
 	if p.refusal != nil {
 		return p.refusal
@@ -40,8 +40,8 @@ func (s *server) postAll(c *call, form bodyForm) error {
 
 // takePost reads a body, and works out and encodes the outcome of each payment in it. Even a small body may hold a
 // thousand elements, so none is parsed without a worker.
-func (s *server) takePost(c *call, form bodyForm, suits func(*post) error) (*post, error) {
-	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
+func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post, error) {
+	upload := d.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload, c.r.ContentLength)
 	if err != nil {
@@ -56,10 +56,10 @@ func (s *server) takePost(c *call, form bodyForm, suits func(*post) error) (*pos
 		}
 		switch {
 		case err != nil:
-		case len(p.payments) > 0 && chain.RoomOf(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.mayHaveEntered):
-			waitForParty = s.company.join(p.payments, p.outcomes)
+		case len(p.payments) > 0 && chain.RoomOf(p.payments) < smallPost && !slices.ContainsFunc(p.payments, d.mayHaveEntered):
+			waitForParty = d.company.join(p.payments, p.outcomes)
 		default:
-			s.submit(p.payments, p.outcomes)
+			d.submit(p.payments, p.outcomes)
 			p.encode()
 		}
 		return err
@@ -71,17 +71,17 @@ func (s *server) takePost(c *call, form bodyForm, suits func(*post) error) (*pos
 	if err != nil || !slices.ContainsFunc(p.outcomes, isUnknownSender) {
 		return p, err
 	}
-	if err := s.retryUnknownSenders(c, p.payments, p.outcomes); err != nil {
+	if err := d.retryUnknownSenders(c, p.payments, p.outcomes); err != nil {
 		return nil, err
 	}
 	return p, c.work(func() error { p.encode(); return nil })
 }
 
 // mayHaveEntered marks a payment that takes a search of history, and so must wait for its own source's turn.
-func (s *server) mayHaveEntered(p chain.Payment) bool {
+func (d *door) mayHaveEntered(p chain.Payment) bool {
 	if p.Kind() != chain.KindNonce {
-		return s.headStanding(new(p)).Closed()
+		return d.headStanding(new(p)).Closed()
 	}
-	sender, _, _ := s.Store.Head(p.From)
+	sender, _, _ := d.Store.Head(p.From)
 	return p.Nonce < sender.Nonce
 }

@@ -200,7 +200,7 @@ func TestAGivenUpPaymentThatIsRefusedAgainIsNotCalledPending(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.server.Pool.Pause(true)
-	if got := n.server.admit(n.server.Now(), ledger.LotOf(&p, id))[0]; !errors.Is(got.Err, pool.ErrFull) {
+	if got := n.server.door.admit(n.server.Now(), ledger.LotOf(&p, id))[0]; !errors.Is(got.Err, pool.ErrFull) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -209,7 +209,7 @@ func TestAPaymentThatWasPostedElsewhereIsNeverGivenUp(t *testing.T) {
 	n := newTestNode(t)
 	p := n.Pay(0, 1, 1, 0)
 	record := history.Record{Payment: p, Receipt: chain.Receipt{ID: p.ID(n.Genesis.ChainID()), Status: chain.StatusPending}}
-	n.server.addReason(&record)
+	n.server.prover.addReason(&record)
 	if record.Receipt.Reason != "" {
 		t.Errorf("it has the reason %q", record.Receipt.Reason)
 	}
@@ -224,7 +224,7 @@ func TestAPaymentThatACarryMayBringBackIsNotYetGivenUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Reset()
-	w := n.server.watchReceipt(id, wish{})
+	w := n.server.prover.watchReceipt(id, wish{})
 	watch := func() (*history.Record, error) { return &w.record, w.read(w.watch.Record, new(n.server.summary())) }
 	if got := decode[chain.Receipt](t, n.do(http.MethodGet, n.path(p), nil)); got.Reason != "" || must.Get(watch()).Receipt.Reason != "" {
 		t.Errorf("during the carry it has the reason %q", got.Reason)

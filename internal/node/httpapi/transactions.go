@@ -19,14 +19,14 @@ import (
 )
 
 // postTransactions is postPayments for their handles.
-func (s *server) postTransactions(c *call) error {
-	if !s.Store.TakesTransactions() {
+func (d *door) postTransactions(c *call) error {
+	if !d.Store.TakesTransactions() {
 		return api.Refuse(api.CodeNotSwitchedOn, "this chain takes transactions only once protocol %d is switched on", release.Transactions)
 	}
-	return s.postAll(c, bodyForm{"transaction", api.TransactionsType, s.parseTransactions, s.parseTransaction})
+	return d.postAll(c, bodyForm{"transaction", api.TransactionsType, d.parseTransactions, d.parseTransaction})
 }
 
-func (s *server) parseTransactions(body []byte) (*post, error) {
+func (d *door) parseTransactions(body []byte) (*post, error) {
 	var all [][]byte
 	for len(body) > 0 {
 		if len(body) < 4 || int(binary.BigEndian.Uint32(body)) > len(body)-4 {
@@ -40,12 +40,12 @@ func (s *server) parseTransactions(body []byte) (*post, error) {
 	}
 	p := newPost(len(all), answerBulk)
 	for i, one := range all {
-		p.outcomes[i].Error = malformed(s.readTransaction(&p.payments[i], bytes.Clone(one))) // or each would keep the whole body
+		p.outcomes[i].Error = malformed(d.readTransaction(&p.payments[i], bytes.Clone(one))) // or each would keep the whole body
 	}
 	return p, nil
 }
 
-func (s *server) parseTransaction(handle *chain.Payment, text []byte) error {
+func (d *door) parseTransaction(handle *chain.Payment, text []byte) error {
 	if !bytes.HasPrefix(text, []byte("{")) {
 		return errors.New(`a transaction must be a JSON object, with its bytes in hex as "transaction"`)
 	}
@@ -61,11 +61,11 @@ func (s *server) parseTransaction(handle *chain.Payment, text []byte) error {
 	if posted.Bytes == nil {
 		return errors.New(`"transaction" is missing`)
 	}
-	return s.readTransaction(handle, posted.Bytes)
+	return d.readTransaction(handle, posted.Bytes)
 }
 
-func (s *server) readTransaction(handle *chain.Payment, bytes []byte) error {
-	t, err := tx.Decode(s.chainID, bytes)
+func (d *door) readTransaction(handle *chain.Payment, bytes []byte) error {
+	t, err := tx.Decode(d.chainID, bytes)
 	if err == nil {
 		*handle = t.Handle()
 	}
@@ -73,7 +73,7 @@ func (s *server) readTransaction(handle *chain.Payment, bytes []byte) error {
 }
 
 // checkTransaction is checkPayment for a handle. One that only an unanchored block keeps out is taken, since a reset may let it in.
-func (s *server) checkTransaction(p *chain.Payment, head, final ledger.Standing, now chain.Time) error {
+func (d *door) checkTransaction(p *chain.Payment, head, final ledger.Standing, now chain.Time) error {
 	t := tx.Of(p)
 	for _, transfer := range t.Transfers() {
 		if err := checkPayee(transfer.To); err != nil {
@@ -82,7 +82,7 @@ func (s *server) checkTransaction(p *chain.Payment, head, final ledger.Standing,
 	}
 	switch {
 	case final.Closed():
-		return refusedBy(api.CodeOrderClosed, s.Store.JudgeFinal(t), "the transaction can enter no more, since %s. It may have entered before this node's history begins")
+		return refusedBy(api.CodeOrderClosed, d.Store.JudgeFinal(t), "the transaction can enter no more, since %s. It may have entered before this node's history begins")
 	case p.ExpiredAt(now):
 		return api.Refuse(api.CodeExpired, "the transaction expired at %d, and it is now %d (Unix seconds); sign it again from a proof that its order is still open", t.Expiry(), now.Seconds())
 	case p.Since() > now.Add(expirySlack).Seconds():
@@ -90,7 +90,7 @@ func (s *server) checkTransaction(p *chain.Payment, head, final ledger.Standing,
 	case head == ledger.Ready || head.Closed():
 		return nil
 	}
-	switch refusal := s.Store.JudgeHead(t); {
+	switch refusal := d.Store.JudgeHead(t); {
 	case refusal == "" || refusal.Closed(): // a block has just come
 		return nil
 	case refusal == tx.RefusedNoPayer:
@@ -115,34 +115,34 @@ func asEntry(p chain.Payment) chain.Payment {
 }
 
 // getTransactionProof is getProof, with the bytes that the proven ID stands for.
-func (s *server) getTransactionProof(c *call) error {
-	return s.sendProof(c, func(id chain.Hash, p *receiptproof.Proof) (any, error) {
+func (pr *prover) getTransactionProof(c *call) error {
+	return pr.sendProof(c, func(id chain.Hash, p *receiptproof.Proof) (any, error) {
 		if !p.Payment.IsLead() {
 			return nil, api.Refuse(api.CodeNotFound, "%s is no transaction; ask /v1/payments/%[1]s", id)
 		}
-		return s.withBytes(id, p)
+		return pr.withBytes(id, p)
 	})
 }
 
 // withBytes adds a transaction's bytes to the proof of its lead.
-func (s *server) withBytes(id chain.Hash, p *receiptproof.Proof) (*receiptproof.Transaction, error) {
-	bytes, err := s.Store.Transaction(p.Batches[0].ID(), int(p.Inclusion.Index))
-	bytes, err = archive.OrArchived(s.past.Past, bytes, err, func() ([]byte, error) { return s.past.Past.Transaction(id) })
+func (pr *prover) withBytes(id chain.Hash, p *receiptproof.Proof) (*receiptproof.Transaction, error) {
+	bytes, err := pr.Store.Transaction(p.Batches[0].ID(), int(p.Inclusion.Index))
+	bytes, err = archive.OrArchived(pr.past.Past, bytes, err, func() ([]byte, error) { return pr.past.Past.Transaction(id) })
 	if errors.Is(err, store.ErrNotFound) {
 		return nil, history.ErrBusy // its batch has just been pruned
 	}
 	return &receiptproof.Transaction{Proof: *p, Bytes: bytes}, err
 }
 
-func (s *server) getPostings(c *call) error {
-	q, period, err := s.pageAsked(c)
+func (rd *reader) getPostings(c *call) error {
+	q, period, err := rd.pageAsked(c)
 	if err != nil {
 		return err
 	}
 	q.Account, q.SentOnly = history.PostingsOf(q.Account), true
-	return s.whenSteady(c, func() error {
+	return rd.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			page, err := s.past.PaymentsIn(period, q)
+			page, err := rd.past.PaymentsIn(period, q)
 			c.seen.FirstHeight = max(c.seen.FirstHeight, page.FromHeight)
 			return api.Postings{
 				Postings: postingsIn(page.Payments), Next: page.Next, More: page.More, FromHeight: page.FromHeight,
@@ -163,8 +163,8 @@ func postingsIn(rows []api.AccountPayment) []api.AccountPosting {
 }
 
 // checkNoPostings refuses a page by which a caller that knows no postings would work balances back wrongly from the present one.
-func (s *server) checkNoPostings(period archive.Period, q history.Query, page *api.AccountHistory) error {
-	if !q.NewestFirst || q.SentOnly || !s.Store.TakesTransactions() {
+func (rd *reader) checkNoPostings(period archive.Period, q history.Query, page *api.AccountHistory) error {
+	if !q.NewestFirst || q.SentOnly || !rd.Store.TakesTransactions() {
 		return nil
 	}
 	const advice = ", so this program could work out wrong balances; upgrade it, or ask with version=%d and read /v1/accounts/%s/postings too"
@@ -173,23 +173,23 @@ func (s *server) checkNoPostings(period archive.Period, q history.Query, page *a
 		period.Since = max(period.Since, rows[len(rows)-1].Receipt.Time)
 	}
 	q.Account, q.SentOnly, q.Limit = history.PostingsOf(account), true, 1
-	if passed, err := s.past.PaymentsIn(period, q); err != nil {
+	if passed, err := rd.past.PaymentsIn(period, q); err != nil {
 		return err
 	} else if len(passed.Payments) > 0 {
 		return api.Refuse(api.CodeVersionNeeded, "a transaction has taken a fee or a hold from this account, which this list does not show"+advice, api.PostingsVersion, account)
 	}
-	if !s.everCollects(account) {
+	if !rd.everCollects(account) {
 		return nil
 	}
 	q.Account, q.Cursor, period.Until = history.AnyTransaction, "", 0
-	passed, err := s.past.PaymentsIn(period, q)
+	passed, err := rd.past.PaymentsIn(period, q)
 	if err == nil && len(passed.Payments) > 0 {
 		return api.Refuse(api.CodeVersionNeeded, "this account is paid the chain's fees, and a transaction's is not one for each entry"+advice, api.PostingsVersion, account)
 	}
 	return err
 }
 
-func (s *server) everCollects(account chain.Key) bool {
-	book := s.Store.HeadBook()
+func (rd *reader) everCollects(account chain.Key) bool {
+	book := rd.Store.HeadBook()
 	return book.First.PaysFeesTo(account) || slices.ContainsFunc(book.Amendments, func(a chain.Amendment) bool { return a.Change.Rules.PaysFeesTo(account) })
 }

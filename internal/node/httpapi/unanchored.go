@@ -12,7 +12,7 @@ import (
 const noncesListed = 256
 
 // getUnanchored lets a wallet see what another with its key has sent, and that may yet pay.
-func (s *server) getUnanchored(c *call) error {
+func (rd *reader) getUnanchored(c *call) error {
 	var sender chain.Key
 	if err := c.address(&sender); err != nil {
 		return err
@@ -21,11 +21,11 @@ func (s *server) getUnanchored(c *call) error {
 	if err != nil {
 		return api.Refuse(api.CodeBadRequest, "from must be a nonce, not %.40q", c.query("from"))
 	}
-	return s.whenSteady(c, func() error {
+	return rd.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
 			// Payments move from the pool into blocks, so none can slip between these two looks.
-			owed, waiting := s.Pool.Replaying(), s.Pool.Waiting(sender, from, noncesListed)
-			list, err := s.History.Unanchored(sender, from, noncesListed)
+			owed, waiting := rd.Pool.Replaying(), rd.Pool.Waiting(sender, from, noncesListed)
+			list, err := rd.History.Unanchored(sender, from, noncesListed)
 			if list.Resetting = list.Resetting || owed; len(waiting) >= noncesListed {
 				after := waiting[len(waiting)-1].Nonce + 1
 				list.Next = new(min(after, *cmp.Or(list.Next, &after)))

@@ -78,12 +78,12 @@ func (u *uptimes) sums() map[chain.Key]Uptime {
 }
 
 // watchUptimes samples only while blocks come, since a node that hears none can't tell whose fault that is.
-func (s *server) watchUptimes(ctx context.Context) {
+func (con *console) watchUptimes(ctx context.Context) {
 	var seen uptimes
 	for wait.For(ctx, uptimeEvery) == nil {
-		if l, err := s.look(ctx); err == nil && l.overview.Ready && !l.overview.older(l.overview.HeadTime, l.overview.blockSilence()) {
+		if l, err := con.look(ctx); err == nil && l.overview.Ready && !l.overview.older(l.overview.HeadTime, l.overview.blockSilence()) {
 			seen.sample(&l.validators)
-			s.uptimes.Store(new(seen.sums()))
+			con.uptimes.Store(new(seen.sums()))
 		}
 	}
 }

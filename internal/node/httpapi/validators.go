@@ -69,12 +69,12 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 	return set
 }
 
-func (s *server) getValidators(c *call) error {
-	seen, err := s.look(c.r.Context())
+func (con *console) getValidators(c *call) error {
+	seen, err := con.look(c.r.Context())
 	if err != nil {
 		return err
 	}
-	if uptimes := s.uptimes.Load(); uptimes != nil {
+	if uptimes := con.uptimes.Load(); uptimes != nil {
 		seen.validators.Uptimes = *uptimes
 	}
 	return c.answer(func() (any, error) { return seen.validators, nil })

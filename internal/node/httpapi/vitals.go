@@ -27,35 +27,35 @@ type vitals struct {
 }
 
 // watchHead runs until the node stops, and has the index, the payments' waits and the memory watched for as long.
-func (s *server) watchHead() {
+func (con *console) watchHead() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	go s.watchIndex(ctx)
-	go s.watchWaits(ctx)
-	go s.watchMemory(ctx)
-	for before := s.summary(); ; {
+	go con.watchIndex(ctx)
+	go con.watchWaits(ctx)
+	go con.watchMemory(ctx)
+	for before := con.summary(); ; {
 		select {
-		case <-s.stopping:
+		case <-con.stopping:
 			return
 		case <-before.Changed:
 		}
-		now := s.summary()
+		now := con.summary()
 		if now.Height > before.Height {
-			s.vitals.head.Store(time.Now().UnixMilli())
+			con.vitals.head.Store(time.Now().UnixMilli())
 		}
 		before = now
 	}
 }
 
 // watchIndex looks for damage to the receipt index, so that a balancer need not wait for a client to find it.
-func (s *server) watchIndex(ctx context.Context) {
+func (con *console) watchIndex(ctx context.Context) {
 	for {
-		err := s.History.Scrub(func() error { return wait.For(ctx, scrubPause) })
+		err := con.History.Scrub(func() error { return wait.For(ctx, scrubPause) })
 		if err != nil && ctx.Err() == nil {
-			s.Log.Error("the receipt index failed its check", "cause", err)
+			con.Log.Error("the receipt index failed its check", "cause", err)
 		}
 		if errors.Is(err, history.ErrDamaged) {
-			s.vitals.damaged.Store(true)
+			con.vitals.damaged.Store(true)
 		}
 		if wait.For(ctx, scrubEvery) != nil {
 			return

@@ -33,7 +33,7 @@ func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
 func TestANodeWarnsOfALedgerThatOutgrowsItsMemory(t *testing.T) {
 	for times, want := range map[uint64]bool{0: false, 1: true, 2: false} {
 		n := newTestNode(t, func(c *Config) { c.MemoryLimit = times * c.Store.MemoryBytes() })
-		o := must.Get(n.server.overview(t.Context()))
+		o := must.Get(n.server.console.overview(t.Context()))
 		if got := slices.ContainsFunc(o.Warnings, func(w Warning) bool { return w.Code == "memory_low" }); got != want {
 			t.Errorf("with %+v, the warnings are %v", o.Memory, o.Warnings)
 		}

@@ -18,15 +18,15 @@ const (
 // waiting has some pending payments that could pay, and since when each has been seen so.
 type waiting map[chain.Hash]chain.Time
 
-func (s *server) watchWaits(ctx context.Context) {
+func (con *console) watchWaits(ctx context.Context) {
 	for seen := (waiting{}); wait.For(ctx, sampleEvery) == nil; {
-		s.sampleWaits(seen, s.Now())
+		con.sampleWaits(seen, con.Now())
 	}
 }
 
-func (s *server) sampleWaits(seen waiting, now chain.Time) {
+func (con *console) sampleWaits(seen waiting, now chain.Time) {
 	if len(seen) < sampleSize {
-		for _, id := range s.History.SomePending(sampleSize) {
+		for _, id := range con.History.SomePending(sampleSize) {
 			if _, known := seen[id]; !known {
 				seen[id] = now
 			}
@@ -34,22 +34,22 @@ func (s *server) sampleWaits(seen waiting, now chain.Time) {
 	}
 	var longest, longestToOpen time.Duration
 	for id, since := range seen {
-		p, pending := s.History.Remembered(id)
+		p, pending := con.History.Remembered(id)
 		// What the pool has given up is still pending, but is no sign of the present.
-		if !pending || !s.couldPay(&p, now) || !s.Pool.Holds(&p, id) {
+		if !pending || !con.couldPay(&p, now) || !con.Pool.Holds(&p, id) {
 			delete(seen, id)
-		} else if _, exists, _ := s.Store.Head(p.To); exists {
+		} else if _, exists, _ := con.Store.Head(p.To); exists {
 			longest = max(longest, now.Sub(since))
 		} else {
 			longestToOpen = max(longestToOpen, now.Sub(since))
 		}
 	}
-	s.vitals.paymentWait.Store(longest.Milliseconds())
-	s.vitals.newAccountWait.Store(longestToOpen.Milliseconds())
+	con.vitals.paymentWait.Store(longest.Milliseconds())
+	con.vitals.newAccountWait.Store(longestToOpen.Milliseconds())
 }
 
 // couldPay leaves out the waits that a client causes: for a missing nonce, or behind an overdraft's ration.
-func (s *server) couldPay(p *chain.Payment, now chain.Time) bool {
-	sender, _, _ := s.Store.Head(p.From)
-	return s.headStanding(p) == ledger.Ready && ledger.Timely(p, now) && s.Pool.CostOf(p) <= sender.Balance
+func (con *console) couldPay(p *chain.Payment, now chain.Time) bool {
+	sender, _, _ := con.Store.Head(p.From)
+	return con.headStanding(p) == ledger.Ready && ledger.Timely(p, now) && con.Pool.CostOf(p) <= sender.Balance
 }

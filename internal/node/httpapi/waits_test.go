@@ -18,7 +18,7 @@ func TestOnlyWaitsThatAreNotThePayersFaultAreCounted(t *testing.T) {
 	}
 	want := func(after, payment, newAccount time.Duration) {
 		t.Helper()
-		n.server.sampleWaits(seen, began.Add(after))
+		n.server.console.sampleWaits(seen, began.Add(after))
 		if o := get[Overview](n, "/v1/overview"); o.PaymentWait != payment.Milliseconds() || o.NewAccountWait != newAccount.Milliseconds() {
 			t.Errorf("after %s the waits are %d and %d ms", after, o.PaymentWait, o.NewAccountWait)
 		}

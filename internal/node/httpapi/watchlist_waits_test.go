@@ -116,13 +116,13 @@ func TestAForgottenWatchlistKeepsNoAddressesForThePagesThatWait(t *testing.T) {
 			n.do(http.MethodPost, "/v1/watchlists/"+list.ID, must.Get(json.Marshal(many)))
 		},
 		"another client needs the room": func(n *testNode, _ api.Watchlist) {
-			must.Get(n.server.watchlists.add(intake.Client{Source: "other", Weight: 1}, "", nil, 500))
+			must.Get(n.server.reader.watchlists.add(intake.Client{Source: "other", Weight: 1}, "", nil, 500))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNode(t, func(c *Config) { c.Limits.Watched = 1000 })
 			list := n.watch("?size=600", 1)
-			held, waiting := n.server.watchlists.byID[list.ID], n.waitFor(pageOf(list, "timeout=1m"))
+			held, waiting := n.server.reader.watchlists.byID[list.ID], n.waitFor(pageOf(list, "timeout=1m"))
 			forget(n, list)
 			n.settle(n.Pay(0, 1, 1, 0))
 			if wantRefusal(t, <-waiting, http.StatusNotFound, api.CodeNotFound, "post the addresses again"); held.tags != nil {
@@ -136,7 +136,7 @@ func TestAListThatAPageWaitsOnIsInUse(t *testing.T) {
 	n := newTestNode(t)
 	list := n.watch("", 1)
 	waiting := n.waitFor(pageOf(list, "timeout=1m"))
-	n.server.watchlists.byID[list.ID].used = time.Now().Add(-watchlistIdle)
+	n.server.reader.watchlists.byID[list.ID].used = time.Now().Add(-watchlistIdle)
 	n.watch("", 2)
 	n.settle(n.Pay(0, 1, 1, 0))
 	decode[api.AccountHistory](t, <-waiting)

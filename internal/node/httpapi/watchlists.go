@@ -158,15 +158,15 @@ func (all *watchlists) forget(which func(*watchlist) bool) {
 	}
 }
 
-func (s *server) postWatchlist(c *call) error {
+func (rd *reader) postWatchlist(c *call) error {
 	size, err := c.count("size", 0, api.MaxWatched)
 	if err != nil {
 		return err
 	}
 	id := c.r.PathValue("id")
-	return s.answerAddresses(c, func(addresses []chain.Key) (any, error) {
-		final, _ := s.History.LastBefore(math.MaxInt64, true)
-		made, err := s.watchlists.add(c.client, id, addresses, size)
+	return rd.answerAddresses(c, func(addresses []chain.Key) (any, error) {
+		final, _ := rd.History.LastBefore(math.MaxInt64, true)
+		made, err := rd.watchlists.add(c.client, id, addresses, size)
 		id, made.Cursor = cmp.Or(made.ID, id), api.EndOf(final).String() // a second try must not make a second list
 		return made, err
 	})

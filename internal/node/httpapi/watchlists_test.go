@@ -79,7 +79,7 @@ func TestASubscriberWaitsForWhatIsFinal(t *testing.T) {
 }
 
 func TestAListIsWholeOrForgotten(t *testing.T) {
-	all := &newTestNode(t, func(c *Config) { c.Limits.Watched = 1000 }).server.watchlists
+	all := &newTestNode(t, func(c *Config) { c.Limits.Watched = 1000 }).server.reader.watchlists
 	add := func(source intake.Source, id string, from, to uint64) (api.Watchlist, error) {
 		var addresses []chain.Key
 		for ; from < to; from++ {
@@ -162,7 +162,7 @@ func BenchmarkAFullWatchlist(b *testing.B) {
 		}
 	})
 	b.Run("scan 100,000", func(b *testing.B) {
-		list, payees := must.Get(n.server.watchlists.findLocked(id)), make([]tag, 100_000)
+		list, payees := must.Get(n.server.reader.watchlists.findLocked(id)), make([]tag, 100_000)
 		for i := range payees {
 			payees[i] = tagOf(chain.Key(chain.Digest("payee", nil, uint64(i))))
 		}
