@@ -122,3 +122,7 @@ Both designs answer machines that their hosts stall, and act only among over 32 
 Question 12 has one calm run, and no reset with deputies or batches that are cut ahead. The rule for ceding has changed since. A rival rule for a sudden load can't be judged on one machine, where the simulator shows neither the problem nor a gain.
 
 **Answer.** No: on machines that were robbed more, a calm day took 0.88 and 0.97 s. A reset took 0.91 s. The rival rule gained nothing that shows. See [where the time goes](where-the-time-goes.md#the-same-on-machines-that-are-robbed-more).
+
+## 14. Does the card day fit validators of 4 cores and 16 GiB at all?
+
+Transactions and fast blocks have never run on 200 million accounts. Each such node needs 14 GiB and all its cores in a rush, so one machine can't hold even the twelve of `card-day`. A fault of memory, disk or the load would waste a run among 150. So this run has 12 validators and a standby of the card's size in four sites, three members of the anchor, and four clients.
