@@ -23,7 +23,7 @@ const (
 	firms     = 4
 	firmShare = 100
 	staff     = 2*tx.MaxOperations + 1
-	// A poor payer gets this fraction of a firm's money, so that no fee matters beside one of its rows.
+	// A poor payer gets this fraction of a firm's money to spare, for its fees.
 	poorShare = 100_000
 	// briefLife is that of transactions which may never enter, so that a load sees them dropped. Others are signed again when it ends.
 	briefLife = 5
@@ -109,9 +109,18 @@ func (o *office) fund(ctx context.Context, rows ...tx.Transfer) {
 	}
 }
 
+// outOfReach raises the last row, and returns a sum that covers the other rows. Twice that covers all.
+func (o *office) outOfReach(rows []tx.Transfer) uint64 {
+	sum := o.wealth / poorShare
+	for _, row := range rows {
+		sum += row.Amount
+	}
+	rows[len(rows)-1].Amount = sum
+	return sum
+}
+
 func (o *office) workPoor(ctx context.Context, s script, payer *keys.Private, rows []tx.Transfer) {
-	enough := tx.Transfer{To: payer.Public(), Amount: o.wealth / poorShare}
-	rows[len(rows)-1].Amount = enough.Amount
+	enough := tx.Transfer{To: payer.Public(), Amount: o.outOfReach(rows)}
 	o.errand(func() { o.fund(ctx, enough) })
 	if s.toppedUp {
 		o.errand(func() {
