@@ -126,3 +126,19 @@ Question 12 has one calm run, and no reset with deputies or batches that are cut
 ## 14. Does the card day fit validators of 4 cores and 16 GiB at all?
 
 Transactions and fast blocks have never run on 200 million accounts. Each such node needs 14 GiB and all its cores in a rush, so one machine can't hold even the twelve of `card-day`. A fault of memory, disk or the load would waste a run among 150. So this run has 12 validators and a standby of the card's size in four sites, three members of the anchor, and four clients.
+
+**Answer.** It fits, barely, and misses its waits. This is one run of `fe381d72`, on machines with IFMA and links of 1 Gbit/s. All 6.4 million payments became final, and the reset revoked no receipt.
+
+| Part of the day | Wait for `final` |
+|---|---|
+| From idle to 25,000 a second | 2.5 s, and then 1.05 to 1.3 |
+| A rush of 100,000 | **4.76 s** in the worst 10 s, with a quarter of all payments sent again |
+| The leader's site is lost | 4.5 s, and 2 to 3 while it was gone |
+| A site is mute | 3.1 s |
+
+All but the rush are one client's longest waits in a second. The run showed four faults that one machine had not:
+
+- Every node wrote its first snapshot of 10 GB at the same time, just as the site was lost. The quorum then needed every survivor, and some took up to a second to store a batch.
+- Nodes peaked at 15.6 of their 16 GB, and ended with 3.4 of 24 GB of disk free.
+- The check could not replay the ledger. Nodes had pruned batches with transactions, which no seed gives again, and the load kept only the first 2 million entries.
+- The load's own jobs never ended, since wallets among 200 million are too poor for its sums.
