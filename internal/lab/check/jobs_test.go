@@ -69,13 +69,13 @@ func lastOf(try *load.Try) *chain.Receipt {
 
 // repeatTransfer puts a copy of a job's transfer at the end of the transcript's last batch, with a change to its reference.
 func repeatTransfer(t *testing.T, r *load.Record, kind string, change func(*tx.Reference)) {
-	var last *load.Contents
+	var last *chain.Batch
 	var found *tx.Signed
 	for _, height := range slices.Sorted(maps.Keys(r.Transcript.Blocks)) {
 		for _, id := range r.Transcript.Blocks[height].Batches {
 			if whole := r.Transcript.Whole[id]; whole != nil {
 				last = whole
-				for encoded := range (&chain.Batch{Attached: whole.Attached}).Transactions() {
+				for encoded := range whole.Transactions() {
 					if one := must.Get(tx.Parse(encoded)); len(one.Transfers()) > 0 {
 						if debt, own := r.Debt(one.Transfers()[0].Reference); own && r.Jobs[debt.Job].Kind == kind {
 							found = one
@@ -90,7 +90,7 @@ func repeatTransfer(t *testing.T, r *load.Record, kind string, change func(*tx.R
 	}
 	change(&found.Transfers()[0].Reference)
 	body := found.AppendBody(nil, tx.Effect{Count: 1 << 20})
-	last.Payments = append(last.Payments, api.Entry{Payment: (&chain.Batch{Body: body}).Payment(2)})
+	last.Body = append(slices.Clip(last.Body), body[2*chain.EntrySize:]...)
 }
 
 func TestEachCheckOfTransactionsCatchesItsLie(t *testing.T) {

@@ -202,7 +202,7 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 
 // readPast learns the wallets' nonces from the chain so far, and begins the transcript with it.
 func (r *run) readPast(ctx context.Context, record *Record, nodes []string) error {
-	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}, Whole: map[chain.Hash]*Contents{}}, map[chain.Key]uint64{}
+	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}, Whole: map[chain.Hash]*chain.Batch{}}, map[chain.Key]uint64{}
 	err := r.client.Walker(nodes, nil).Walk(ctx, r.before.Height, func(b *api.Block, _ bool) { t.addBlock(b) }, func(batch *Contents) {
 		if len(batch.Payments) == 0 {
 			t.Batches[batch.ID] = record.outline(api.NewListing(batch.Parent, 0), nil)

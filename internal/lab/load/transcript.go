@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/gob"
@@ -29,7 +30,7 @@ type Transcript struct {
 	Blocks  map[chain.Height]api.Block
 	Batches map[chain.Hash]*Outline
 	// Whole has the first batches with transactions.
-	Whole map[chain.Hash]*Contents
+	Whole map[chain.Hash]*chain.Batch
 }
 
 // An Outline names the payments of a batch that holds none but the load's, of any part.
@@ -132,8 +133,33 @@ func (r *run) finishTranscript() {
 // TranscriptSuffix makes the name of a record's transcript from the record's.
 const TranscriptSuffix = ".chain"
 
+// save writes the whole batches one at a time, since an encoder would hold them all twice more.
 func (t *Transcript) save(path string) error {
-	return wholefile.Write(path, 0o644, func(w io.Writer) error { return gob.NewEncoder(w).Encode(t) })
+	return wholefile.Write(path, 0o644, func(w io.Writer) error {
+		encoder, rest := gob.NewEncoder(w), *t
+		rest.Whole = nil
+		err := cmp.Or(encoder.Encode(&rest), encoder.Encode(len(t.Whole)))
+		for id, batch := range t.Whole {
+			err = cmp.Or(err, encoder.Encode(savedBatch{id, batch}))
+		}
+		return err
+	})
+}
+
+type savedBatch struct {
+	ID    chain.Hash
+	Batch *chain.Batch
+}
+
+func readTranscript(r io.Reader) (*Transcript, error) {
+	decoder, t, whole := gob.NewDecoder(bufio.NewReader(r)), &Transcript{Whole: map[chain.Hash]*chain.Batch{}}, 0
+	err := cmp.Or(decoder.Decode(t), decoder.Decode(&whole))
+	for ; err == nil && whole > 0; whole-- {
+		var saved savedBatch
+		err = decoder.Decode(&saved)
+		t.Whole[saved.ID] = saved.Batch
+	}
+	return t, err
 }
 
 // OpenTranscript reads the transcript that was saved beside a record.
@@ -143,8 +169,8 @@ func (r *Record) OpenTranscript(recordPath string) error {
 		return err
 	}
 	defer file.Close()
-	t := &Transcript{}
-	if err := gob.NewDecoder(bufio.NewReader(file)).Decode(t); err != nil {
+	t, err := readTranscript(file)
+	if err != nil {
 		return fmt.Errorf("%s is not a whole transcript: %w", file.Name(), err)
 	}
 	if !t.Start.Equal(r.Start) || (len(t.Nonces) != 0 && len(t.Nonces) != r.Plan.Wallets) {

@@ -22,11 +22,17 @@ type Walker struct {
 	rebuilder  func() *rebuilder
 	// final is the last block that the load saw become so.
 	final chain.Height
+	// A load that has transacted leaves batches that no seed gives again.
+	transacted bool
+	chainID    chain.Hash
 }
 
 // Walker returns one for these nodes. The record may be nil.
 func (c *Client) Walker(nodes []string, record *Record) *Walker {
 	w := &Walker{client: c, nodes: nodes, rebuilder: sync.OnceValue(func() *rebuilder { return newRebuilder(record) })}
+	if record != nil {
+		w.transacted, w.chainID = record.Plan.Transactions > 0, record.ChainID
+	}
 	if record != nil && record.Transcript != nil {
 		w.transcript = *record.Transcript
 		w.transcript.Blocks = record.Transcript.standing()
@@ -88,7 +94,12 @@ func (w *Walker) Read(ctx context.Context, batches []chain.Hash, visit func(*Con
 			}
 		}
 		if whole := w.transcript.Whole[id]; whole != nil {
-			return whole, nil
+			return contentsOf(w.chainID, id, whole), nil
+		}
+		if w.transacted && outline == nil {
+			if large, _ := w.client.stored(ctx, node, id, leastRebuilt); large != nil {
+				return contentsOf(w.chainID, id, large), nil
+			}
 		}
 		batch, err := w.client.Contents(ctx, node, id)
 		if outline != nil && err != nil {

@@ -9,8 +9,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// mostWhole bounds the entries of the batches that a transcript keeps whole. They take about 350 bytes each.
-const mostWhole = 2_000_000
+// mostWhole bounds the entries of the batches that a transcript keeps whole. They take about 250 bytes each, and a card day has 13 million.
+const mostWhole = 16_000_000
 
 // Contents asks for a batch with its entries, and for its transactions' bytes if it has any.
 func (c *Client) Contents(ctx context.Context, node string, id chain.Hash) (*Contents, error) {
@@ -29,11 +29,37 @@ func (c *Client) Contents(ctx context.Context, node string, id chain.Hash) (*Con
 	return &Contents{Batch: batch, Attached: slices.Clone(content[body:])}, nil
 }
 
+// stored asks for a batch as nodes store it, unless it has fewer than least entries. Its JSON would cost both ends ten times as much.
+func (c *Client) stored(ctx context.Context, node string, id chain.Hash, least int) (*chain.Batch, error) {
+	url := node + "/v1/batches/" + id.String()
+	page, err := callJSON[api.Headers](ctx, c, quickCall, url+"/headers?limit=1", nil)
+	if err != nil || len(page.Headers) == 0 || int(page.Headers[0].Count) < least {
+		return nil, err
+	}
+	content, err := c.call(ctx, slowCall, url+"/body?attached=true", nil)
+	if err != nil {
+		return nil, err
+	}
+	return chain.BatchOf(page.Headers[0], content), nil
+}
+
+// contentsOf leaves out the fees, which the check works out for itself.
+func contentsOf(chainID, id chain.Hash, b *chain.Batch) *Contents {
+	c := &Contents{Batch: api.Batch{ID: id, Parent: b.Header.Parent, Payments: make([]api.Entry, b.Len())}, Attached: b.Attached}
+	for i, id := range b.IDs(chainID) {
+		c.Payments[i] = api.Entry{Payment: b.Payment(i), Result: api.Result{ID: id, Paid: b.Paid(i), Opened: b.Result(i) == chain.PaidOpening}, Time: b.Header.Time}
+	}
+	if change, amends := b.LedgerChange(); amends {
+		c.Change = &change
+	}
+	return c
+}
+
 // keepWhole puts a batch in the transcript that no seed gives again, as one with transactions. If no node gives it, the check will ask.
 func (r *run) keepWhole(ctx context.Context, batch chain.Hash, entries int) {
 	for try := 0; r.wholeEntries.Add(int64(entries)) <= mostWhole && try < transcribeTries && pause(ctx, transcribeAfter); try, entries = try+1, 0 {
-		if contents, err := r.client.Contents(ctx, r.roster.urls[r.roster.pickEvenly()], batch); err == nil {
-			r.with(func() { r.record.Transcript.Whole[batch] = contents })
+		if whole, _ := r.client.stored(ctx, r.roster.urls[r.roster.pickEvenly()], batch, 0); whole != nil {
+			r.with(func() { r.record.Transcript.Whole[batch] = whole })
 			return
 		}
 	}
