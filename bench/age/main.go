@@ -105,7 +105,7 @@ func (w *world) ageTo(end chain.Time) {
 }
 
 func (w *world) read(run []anchor.Entry) {
-	must.Get(w.anchor.TakeBack(run))
+	must.Get(w.anchor.Direct().TakeBack(run))
 	do(w.node.Extend(run))
 	if s := w.anchor.Summary(); s != nil {
 		do(w.node.Keep(s))

@@ -34,7 +34,7 @@ func TestAStandstillCountsWholeEpochsAndNoDates(t *testing.T) {
 	b.endEpochs(1)
 	b.wantStandstill("", 0)
 	b.now = b.now.Add(365 * 24 * time.Hour)
-	must.Get(b.authority.Tick(b.now))
+	must.Get(b.authority.Direct().Tick(b.now))
 	b.wantStandstill(api.NoFinalBatch, 1)
 
 	b.accepts(b.Commit(b.log, b.log.Child(b.log.Checkpoint(), 0)))
@@ -112,14 +112,14 @@ func TestAClosedChainPaysWhatItsLedgerHadYetToMove(t *testing.T) {
 	}
 	claim := must.Get(authority.CheckClosedClaim(b.log, verifier, b.claimOf(exit, customer, last.Batch)))
 	for _, earlier := range []bool{false, true} {
-		change, paid := b.authority.DraftPayouts(b.now, []authority.Claim{claim, claim})
-		if b.apply(change); paid[0].Amount != 20 || paid[0].Earlier != earlier || !paid[1].Earlier || b.authority.Payouts().Sum() != 25 {
-			t.Fatalf("got %+v, and %d in all", paid, b.authority.Payouts().Sum())
+		change, paid := b.authority.Escrow.DraftPayouts(b.now, []authority.Claim{claim, claim})
+		if b.apply(change); paid[0].Amount != 20 || paid[0].Earlier != earlier || !paid[1].Earlier || b.authority.Escrow.Payouts().Sum() != 25 {
+			t.Fatalf("got %+v, and %d in all", paid, b.authority.Escrow.Payouts().Sum())
 		}
 		b.restart(b.disk.Clone())
 	}
-	first := b.authority.Payouts().Page(b.log, "", 1)
-	rest, foreign := b.authority.Payouts().Page(b.log, first.Next, 9), b.authority.Payouts().Page(b.log, "1-ff", 9)
+	first := b.authority.Escrow.Payouts().Page(b.log, "", 1)
+	rest, foreign := b.authority.Escrow.Payouts().Page(b.log, first.Next, 9), b.authority.Escrow.Payouts().Page(b.log, "1-ff", 9)
 	if first.Payouts[0].Deposit != "late" || len(rest.Payouts) != 1 || len(foreign.Payouts) != 2 {
 		t.Fatalf("the pages are %+v, %+v and %+v", first, rest, foreign)
 	}

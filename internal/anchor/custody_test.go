@@ -47,13 +47,13 @@ func TestCarryIsAnchoredOnlyWithAQuorumsCustody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for end := 2; end <= len(run); end++ {
-				wantError(t, w.authority.Prove(w.now, run[:end], c.custodians...), c.reason)
+				wantError(t, w.authority.Direct().Prove(w.now, run[:end], c.custodians...), c.reason)
 			}
 		})
 	}
 
 	w.accepts(run[0])
-	wantError(t, w.authority.Prove(w.now, run), few)
-	w.must(w.authority.Prove(w.now, run[:2], withThird(w.Custodians(w.log, run[3].Header)[2])...))
+	wantError(t, w.authority.Direct().Prove(w.now, run), few)
+	w.must(w.authority.Direct().Prove(w.now, run[:2], withThird(w.Custodians(w.log, run[3].Header)[2])...))
 	w.accepts(run...) // the carry is anchored, so the rest needs nobody's word
 }

@@ -68,7 +68,7 @@ func TestADamagedTableIsNamedStopsNothingAndIsRebuilt(t *testing.T) {
 		wantError(t, a.TableCheck()(), name+" is damaged")
 		var failures error
 		for i := range life.Left {
-			_, err := a.Standing(life.Key(i).Public())
+			_, err := a.Stakes.Standing(life.Key(i).Public())
 			failures = errors.Join(failures, err)
 		}
 		if errors.Is(failures, reclog.ErrDamaged) != (name == "departed") || a.Err() != nil {

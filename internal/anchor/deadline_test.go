@@ -64,12 +64,12 @@ func TestDeadlinePassesWhileAProofIsChecked(t *testing.T) {
 	w := newWorld(t, 4, 8)
 	w.register(4, 100)
 	w.endEpochs(1)
-	proof, err := w.authority.Checker().Check(w.next(1))
+	proof, err := w.authority.Proofs.Checker().Check(w.next(1))
 	w.must(err)
-	if err := w.authority.Accept(w.log.Deadline(0), proof); !errors.Is(err, anchor.ErrWrongFork) {
+	if err := w.authority.Direct().Accept(w.log.Deadline(0), proof); !errors.Is(err, anchor.ErrWrongFork) {
 		t.Fatalf("got %v, want ErrWrongFork", err)
 	}
-	wantError(t, w.authority.Accept(w.now, anchor.Proof{}), "not checked")
+	wantError(t, w.authority.Direct().Accept(w.now, anchor.Proof{}), "not checked")
 }
 
 func TestProofsThatLeaveARegistrationOutDoNotStopTheReset(t *testing.T) {

@@ -122,7 +122,7 @@ func (b *bank) summaryOfTheLastRelease() *anchor.Summary {
 func (b *bank) restoreFrom(summary *anchor.Summary) {
 	b.disk = disk.NewMemory()
 	b.authority = must.Get(authority.Load(b.Genesis, b.Anchor, verifier, b.disk))
-	b.must(b.authority.SkipTo(summary))
+	b.must(b.authority.Direct().SkipTo(summary))
 	b.log = b.authority.Log()
 }
 

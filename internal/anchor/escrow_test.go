@@ -59,18 +59,18 @@ func (b *bank) setRules(set chain.Settings) {
 	ahead := anchor.NewLog(b.Genesis)
 	must.Get(ahead.Extend(verifier, b.entries()))
 	b.ChangeRules(ahead, b.now, set)
-	must.Get(b.authority.TakeBack(ahead.Entries(b.log.Len(), math.MaxInt)))
+	must.Get(b.authority.Direct().TakeBack(ahead.Entries(b.log.Len(), math.MaxInt)))
 }
 
 func (b *bank) tell(supply chain.Supply, validators ...int) {
 	for _, i := range validators {
 		request := must.Get(authority.CheckRequest(b.ID, verifier, anchortest.Signed(b.ID, b.Key(i), anchor.TellSupply(b.Key(i).Public(), supply))))
-		b.apply(b.authority.DraftRequests(b.now, request))
+		b.apply(b.authority.Requests.DraftFor(b.now, request))
 	}
 }
 
 func (b *bank) makeMovements() {
-	b.apply(b.authority.DraftConfirmation(b.now, b.log.Len()))
+	b.apply(b.authority.Escrow.DraftConfirmation(b.now, b.log.Len()))
 	batch := &chain.Batch{Body: b.log.Escrow().Body(b.ledger.Book().Supply.Movements, b.log.Escrow().Confirmed)}
 	b.ledger.Apply(chain.BatchRef{}, must.Get(b.ledger.Move(batch)), nil)
 }
@@ -91,7 +91,7 @@ func (b *bank) finalProof() *chain.ExitProof {
 }
 
 func (b *bank) instruct(all ...authority.Instruction) []authority.Result {
-	change, results := b.authority.DraftMovements(b.now, all)
+	change, results := b.authority.Escrow.DraftMovements(b.now, all)
 	b.apply(change)
 	return results
 }

@@ -53,8 +53,8 @@ func (w *world) must(err error) {
 }
 
 func (w *world) tryRegister(validator int, stake chain.Stake) error {
-	nonce := must.Get(w.authority.Standing(w.Key(validator).Public())).NextNonce
-	_, err := w.authority.Register(w.now, w.Registration(validator, stake, nonce))
+	nonce := must.Get(w.authority.Stakes.Standing(w.Key(validator).Public())).NextNonce
+	_, err := w.authority.Direct().Register(w.now, w.Registration(validator, stake, nonce))
 	return err
 }
 
@@ -67,7 +67,7 @@ func (w *world) endEpochs(count int) {
 	w.Helper()
 	for range count {
 		w.now = w.log.Epoch().Ends
-		_, err := w.authority.Tick(w.now)
+		_, err := w.authority.Direct().Tick(w.now)
 		w.must(err)
 	}
 }
@@ -88,7 +88,7 @@ func (w *world) forkBlock() chain.Header {
 
 func (w *world) accepts(run ...chain.Certificate) {
 	w.Helper()
-	w.must(w.authority.Prove(w.now, run))
+	w.must(w.authority.Direct().Prove(w.now, run))
 	if last := run[len(run)-1].Header; w.log.Checkpoint() != last {
 		w.Fatalf("checkpoint is %+v, want %+v", w.log.Checkpoint(), last)
 	}
@@ -98,7 +98,7 @@ func (w *world) accepts(run ...chain.Certificate) {
 func (w *world) refuses(reason string, run ...chain.Certificate) {
 	w.Helper()
 	before := len(w.log.Anchored())
-	wantError(w, w.authority.Prove(w.now, run), reason)
+	wantError(w, w.authority.Direct().Prove(w.now, run), reason)
 	if len(w.log.Anchored()) != before {
 		w.Fatal("a refused proof moved the checkpoint")
 	}

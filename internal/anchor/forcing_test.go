@@ -70,7 +70,7 @@ func TestOneSigningForcesOneWithdrawal(t *testing.T) {
 	renewed := b.forceOf("b", 1, saver)
 	renewed.Warrant = second.Warrant
 	b.wantRefused(renewed, "signature")
-	if page := must.Get(b.authority.OldMovements(number, 1)); page.Movements[0].Movement != b.log.Escrow().Between(number, number+1)[0].Movement {
+	if page := must.Get(b.authority.Escrow.OldMovements(number, 1)); page.Movements[0].Movement != b.log.Escrow().Between(number, number+1)[0].Movement {
 		t.Errorf("the list has %+v", page.Movements)
 	}
 }
@@ -103,7 +103,7 @@ func TestAnIgnoredWithdrawalIsAStandstillAndNoReset(t *testing.T) {
 	b := saversBank(t)
 	b.tell(b.ledger.Book().Supply, 0, 1, 2)
 	must.Get(b.post(b.forceOf("a", 1, saver)))
-	b.apply(b.authority.DraftConfirmation(b.now, b.log.Len()))
+	b.apply(b.authority.Escrow.DraftConfirmation(b.now, b.log.Len()))
 	for range 7 {
 		b.endEpochs(1)
 		b.finalProof()

@@ -114,10 +114,10 @@ func TestAMemberSignsAnOldSummaryAgainAndNeedsTheSecret(t *testing.T) {
 	a := must.Get(load(secondKey, thirdKey))
 	a.SetPeriod(tiny)
 	proveOn(c, log)
-	must.Get(a.TakeBack(log.Entries(0, 1000)))
+	must.Get(a.Direct().TakeBack(log.Entries(0, 1000)))
 	c.HandOver(log, log.Time(), secondKey)
 	c.HandOver(log, log.Time(), thirdKey)
-	must.Get(a.TakeBack(log.Entries(0, 1000)))
+	must.Get(a.Direct().TakeBack(log.Entries(0, 1000)))
 
 	for _, summary := range []*anchor.Summary{a.Summary(), must.Get(load(secondKey, thirdKey)).Summary()} {
 		joiner := anchor.NewLog(c.Genesis)

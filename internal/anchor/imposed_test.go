@@ -14,7 +14,7 @@ import (
 )
 
 func (w *world) tryRemove(validator int) error {
-	_, err := w.authority.Remove(w.now, w.Key(validator).Public())
+	_, err := w.authority.Direct().Remove(w.now, w.Key(validator).Public())
 	return err
 }
 
@@ -56,7 +56,7 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			move(w)
 			fork := w.log.Fork()
 			for _, old := range saved {
-				w.must(w.authority.Consider(w.now, must.Get(authority.CheckRequest(w.ID, verifier, old))))
+				w.must(w.authority.Direct().Consider(w.now, must.Get(authority.CheckRequest(w.ID, verifier, old))))
 				old.Progress = anchor.Progress{Fork: fork, Height: w.log.Checkpoint().Height}
 				_, err := authority.CheckRequest(w.ID, verifier, old)
 				wantError(t, err, "not signed")
@@ -76,10 +76,10 @@ func TestRequestsForAForkOutlastOnlyTheBlocksThatTheirAskersHadSeen(t *testing.T
 		for i := range 3 {
 			late = append(late, must.Get(authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, anchor.NeedFork, w.Key(i), chain.Hash{}, 2))))
 		}
-		w.must(w.authority.Consider(w.now, late[0]))
+		w.must(w.authority.Direct().Consider(w.now, late[0]))
 		w.accepts(w.next(anchored)...)
 		for _, request := range late[1:] {
-			w.must(w.authority.Consider(w.now, request))
+			w.must(w.authority.Direct().Consider(w.now, request))
 		}
 		w.wantFork(fork)
 	}
@@ -124,7 +124,7 @@ func TestAForkDatesFromItsOpeningAndNotFromTheDeadline(t *testing.T) {
 	w.register(0, 5)
 	w.endEpochs(1)
 	w.now = w.now.Add(3 * time.Hour)
-	must.Get(w.authority.Tick(w.now))
+	must.Get(w.authority.Direct().Tick(w.now))
 	if got := w.log.Opening(1); got != (anchor.Opening{Index: w.log.Len() - 1, Time: w.now}) {
 		t.Errorf("after an outage, it opened at %+v", got)
 	}
@@ -162,7 +162,7 @@ func TestARemovedKeyNeverComesBack(t *testing.T) {
 	barred()
 	wantError(t, w.tryRemove(0), "was removed")
 	wantError(t, w.tryRemove(2), "last validator")
-	_, err := w.authority.Remove(w.now, chain.Key{})
+	_, err := w.authority.Direct().Remove(w.now, chain.Key{})
 	wantError(t, err, "missing")
 
 	for range 3 {
@@ -176,7 +176,7 @@ func TestARemovedKeyNeverComesBack(t *testing.T) {
 	barred()
 	for _, old := range []*disk.Memory{backup, disk.NewMemory()} {
 		w.restart(old)
-		w.must(w.authority.SkipTo(summary))
+		w.must(w.authority.Direct().SkipTo(summary))
 		barred()
 	}
 }
@@ -184,7 +184,7 @@ func TestARemovedKeyNeverComesBack(t *testing.T) {
 func TestOnlyTheAnchorCanImposeARegistration(t *testing.T) {
 	w := newWorld(t, 3, 4)
 	for _, key := range []chain.Key{w.Key(0).Public(), {}} {
-		_, err := w.authority.Register(w.now, chain.Registration{Key: key})
+		_, err := w.authority.Direct().Register(w.now, chain.Registration{Key: key})
 		if err == nil {
 			t.Errorf("an unsigned registration of %s was taken", key)
 		}

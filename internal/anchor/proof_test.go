@@ -55,7 +55,7 @@ func TestProversWhoseViewsLag(t *testing.T) {
 	w.accepts(run[1:5]...)
 	length := w.log.Len()
 	for end := 1; end <= 5; end++ {
-		w.must(w.authority.Prove(w.now, run[:end]))
+		w.must(w.authority.Direct().Prove(w.now, run[:end]))
 	}
 	if w.log.Len() != length {
 		t.Error("anchored blocks were anchored again")
@@ -74,14 +74,14 @@ func TestProofsCheckedSideBySide(t *testing.T) {
 	rivals = append([]chain.Certificate{w.Commit(w.log, w.log.Child(w.log.Checkpoint(), 0))}, rivals...)
 	var proofs []anchor.Proof
 	for _, r := range [][]chain.Certificate{run[:2], run, run[:3], rivals} {
-		proof, err := w.authority.Checker().Check(r)
+		proof, err := w.authority.Proofs.Checker().Check(r)
 		w.must(err)
 		proofs = append(proofs, proof)
 	}
 	for _, proof := range proofs[:3] {
-		w.must(w.authority.Accept(w.now, proof))
+		w.must(w.authority.Direct().Accept(w.now, proof))
 	}
-	wantError(t, w.authority.Accept(w.now, proofs[3]), "does not build on the checkpoint")
+	wantError(t, w.authority.Direct().Accept(w.now, proofs[3]), "does not build on the checkpoint")
 	if w.log.Checkpoint() != run[3].Header || len(w.log.Anchored()) != 3 {
 		t.Errorf("anchored %+v, want genesis and heights 2 and 4", w.log.Anchored())
 	}
@@ -150,7 +150,7 @@ func FuzzProve(f *testing.F) {
 		w := &world{TB: t, Chain: w.Chain, now: w.now}
 		w.restart(saved.Clone())
 		before := w.log.Checkpoint()
-		err := w.authority.Prove(w.now, got)
+		err := w.authority.Direct().Prove(w.now, got)
 		after := w.log.Checkpoint()
 		genuine := slices.ContainsFunc(run, func(c chain.Certificate) bool { return c.Header == after })
 		if after != before && (err != nil || !genuine) {
@@ -163,7 +163,7 @@ func BenchmarkCheckLongestProofOf500Validators(b *testing.B) {
 	w := newWorld(b, 500, 500)
 	run := w.next(anchor.MaxProof)
 	for b.Loop() {
-		_, err := w.authority.Checker().Check(run)
+		_, err := w.authority.Proofs.Checker().Check(run)
 		w.must(err)
 	}
 }

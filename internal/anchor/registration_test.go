@@ -37,7 +37,7 @@ func TestLeaving(t *testing.T) {
 
 func TestEveryoneLeavingAtOnce(t *testing.T) {
 	w := newWorld(t, 3, 4)
-	outcomes, err := w.authority.RegisterAll(w.now, []chain.Registration{
+	outcomes, err := w.authority.Direct().RegisterAll(w.now, []chain.Registration{
 		w.Registration(0, 0, 0), w.Registration(0, 0, 0), w.Registration(1, 0, 0), w.Registration(2, 0, 0), w.Registration(2, 7, 0),
 	})
 	w.must(err)
@@ -76,7 +76,7 @@ func TestReplayedRegistration(t *testing.T) {
 	w.register(3, 0)
 	for range 2 {
 		for _, nonce := range []uint64{0, 1, 3} {
-			if _, err := w.authority.Register(w.now, w.Registration(3, 100, nonce)); !errors.Is(err, authority.ErrNonce) {
+			if _, err := w.authority.Direct().Register(w.now, w.Registration(3, 100, nonce)); !errors.Is(err, authority.ErrNonce) {
 				t.Errorf("nonce %d: got %v, want ErrNonce", nonce, err)
 			}
 		}
@@ -96,7 +96,7 @@ func TestRegistrationMustBeSignedForThisChain(t *testing.T) {
 	} {
 		r := w.Registration(0, 5, 0)
 		change(&r)
-		_, err := w.authority.Register(w.now, r)
+		_, err := w.authority.Direct().Register(w.now, r)
 		if wantError(t, err, "not signed"); w.log.Registrations() != 0 {
 			t.Fatalf("a registration with another %s was posted", name)
 		}
@@ -163,7 +163,7 @@ func BenchmarkSetAtAfterAFlood(b *testing.B) {
 	for i := range flood {
 		flood[i] = w.Registration(150+i, chain.Stake(1+i%97), 0)
 	}
-	_, err := w.authority.RegisterAll(w.now, flood)
+	_, err := w.authority.Direct().RegisterAll(w.now, flood)
 	w.must(err)
 	for name, cursors := range map[string]uint64{"cached": 2, "new": 100} {
 		b.Run(name, func(b *testing.B) {

@@ -71,7 +71,7 @@ func TestAnEpochBegunOnAClockThatRanAheadKeepsItsLength(t *testing.T) {
 		after time.Duration
 		epoch uint64
 	}{{epoch - time.Millisecond, 0}, {epoch, 1}} {
-		_, err := w.authority.Tick(w.now.Add(step.after))
+		_, err := w.authority.Direct().Tick(w.now.Add(step.after))
 		if w.must(err); w.log.Epoch().Number != step.epoch {
 			t.Fatalf("%+v: in epoch %d", step, w.log.Epoch().Number)
 		}
@@ -94,9 +94,9 @@ func TestEntriesAreSavedBeforeTheyAreSeen(t *testing.T) {
 	for writes := 0; ; writes++ {
 		w := newWorld(t, 3, 4)
 		w.disk.FailAfter(writes, syscall.ENOSPC)
-		_, err1 := w.authority.RegisterAll(w.now, []chain.Registration{w.Registration(3, 9, 0), w.Registration(4, 9, 0)})
-		err2 := w.authority.Prove(w.now, w.Run(w.log, w.log.Checkpoint(), 0, 1))
-		_, err3 := w.authority.Tick(w.log.Epoch().Ends)
+		_, err1 := w.authority.Direct().RegisterAll(w.now, []chain.Registration{w.Registration(3, 9, 0), w.Registration(4, 9, 0)})
+		err2 := w.authority.Direct().Prove(w.now, w.Run(w.log, w.log.Checkpoint(), 0, 1))
+		_, err3 := w.authority.Direct().Tick(w.log.Epoch().Ends)
 		if errors.Join(err1, err2, err3) == nil {
 			return
 		}
@@ -149,7 +149,7 @@ func TestALogThatStopsShortIsAnOlderCopy(t *testing.T) {
 			t.Fatalf("cut at %d: kept %d entries after %d, or not a prefix", cut, a.Log().Len(), kept)
 		}
 		kept = a.Log().Len()
-		if _, err := a.TakeBack(w.entries()[kept:]); err != nil || a.Log().Hash() != w.log.Hash() {
+		if _, err := a.Direct().TakeBack(w.entries()[kept:]); err != nil || a.Log().Hash() != w.log.Hash() {
 			t.Fatalf("cut at %d: the rest gave %v", cut, err)
 		}
 	}

@@ -16,7 +16,7 @@ func (w *world) ask(need anchor.Need, validators ...int) {
 	for _, i := range validators {
 		request, err := authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, need, w.Key(i), chain.Hash{1}, 0))
 		w.must(err)
-		w.must(w.authority.Consider(w.now, request))
+		w.must(w.authority.Direct().Consider(w.now, request))
 	}
 }
 
@@ -136,7 +136,7 @@ func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
 	w.summarizeAll()
 	summary := w.authority.Summary()
 	w.restart(disk.NewMemory())
-	w.must(w.authority.SkipTo(summary))
+	w.must(w.authority.Direct().SkipTo(summary))
 	w.register(2, 0)
 	w.register(2, 10)
 	w.register(3, 10)
@@ -145,7 +145,7 @@ func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
 
 func (w *world) startWith(validator int, record byte) authority.Request {
 	request := must.Get(authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, anchor.NeedStart, w.Key(validator), chain.Hash{record}, 0)))
-	w.must(w.authority.Consider(w.now, request))
+	w.must(w.authority.Direct().Consider(w.now, request))
 	return request
 }
 
@@ -165,7 +165,7 @@ func TestAKeyHasOneListedRecordAndNoReplayBringsBackAnother(t *testing.T) {
 	w.now += 1000
 	w.startWith(0, 2)
 	w.now += 1000
-	w.must(w.authority.Consider(w.now, first))
+	w.must(w.authority.Direct().Consider(w.now, first))
 	w.wantListed(w.log, 0, 2)
 
 	w.register(0, 0)

@@ -121,7 +121,7 @@ func wantWhole(t *testing.T, life *anchortest.Life, dir disk.Dir, entries []anch
 		}
 	}
 	for i := range life.Left {
-		if got, want := must.Get(a.Standing(life.Key(i).Public())), (anchor.Standing{NextNonce: min(uint64(i/3), 1) + 1}); got != want {
+		if got, want := must.Get(a.Stakes.Standing(life.Key(i).Public())), (anchor.Standing{NextNonce: min(uint64(i/3), 1) + 1}); got != want {
 			t.Fatalf("validator %d has left with %+v, not %+v", i, got, want)
 		}
 	}
@@ -145,7 +145,7 @@ func TestAnOldHomeIsSummarizedThoughPowerFailsAtAnyStep(t *testing.T) {
 func TestARestartReadsNoOldFileAndNoCacheIsNeeded(t *testing.T) {
 	life, entries, dir := oldHome(150 * time.Minute)
 	a := wantWhole(t, life, dir, entries)
-	_, err := a.Register(life.Now, life.Registration(0, 0, 0))
+	_, err := a.Direct().Register(life.Now, life.Registration(0, 0, 0))
 	if !errors.Is(err, authority.ErrNonce) {
 		t.Errorf("an old registration was replayed: %v", err)
 	}
@@ -170,7 +170,7 @@ func TestARestartReadsNoOldFileAndNoCacheIsNeeded(t *testing.T) {
 
 func laterStart(life *anchortest.Life, entries []anchor.Entry) []byte {
 	dir := disk.NewMemory()
-	must.Get(must.Get(authority.Load(life.Genesis, life.Anchor, verifier, dir)).TakeBack(entries))
+	must.Get(must.Get(authority.Load(life.Genesis, life.Anchor, verifier, dir)).Direct().TakeBack(entries))
 	return must.Get(disk.ReadAll(dir, "start"))
 }
 
@@ -178,9 +178,9 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 	life, entries, old := oldHome(150 * time.Minute)
 	was, dir := wantWhole(t, life, old, entries), disk.NewMemory()
 	a := must.Get(authority.Load(life.Genesis, life.Anchor, verifier, dir))
-	must.Get(a.TakeBack(entries[:40]))
-	must.Pass(t, a.SkipTo(was.Summary()))
-	must.Get(a.TakeBack(entries[was.Summary().Len():]))
+	must.Get(a.Direct().TakeBack(entries[:40]))
+	must.Pass(t, a.Direct().SkipTo(was.Summary()))
+	must.Get(a.Direct().TakeBack(entries[was.Summary().Len():]))
 
 	rebuilt := dir.Clone()
 	must.Do(rebuilt.Remove("start"))
@@ -197,7 +197,7 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 		}
 		for i := range life.Left + 3 {
 			key := life.Key(i).Public()
-			if got, want := must.Get(a.Standing(key)), must.Get(was.Standing(key)); got != want && (got.Stake+want.Stake > 0 || got.NextNonce < want.NextNonce) {
+			if got, want := must.Get(a.Stakes.Standing(key)), must.Get(was.Stakes.Standing(key)); got != want && (got.Stake+want.Stake > 0 || got.NextNonce < want.NextNonce) {
 				t.Errorf("validator %d has %+v, where it had %+v", i, got, want)
 			}
 		}
@@ -205,13 +205,13 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 			if e.Registration == nil {
 				continue
 			}
-			if _, err := a.Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) {
+			if _, err := a.Direct().Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) {
 				t.Fatalf("the registration in entry %d was replayed: %v", e.Index, err)
 			}
 		}
 		// A key that left in the gap, and one that is new, can still join.
 		for _, i := range []int{3, 1000} {
-			must.Get(a.Register(life.Now, life.Registration(i, 100, must.Get(a.Standing(life.Key(i).Public())).NextNonce)))
+			must.Get(a.Direct().Register(life.Now, life.Registration(i, 100, must.Get(a.Stakes.Standing(life.Key(i).Public())).NextNonce)))
 		}
 	}
 }
@@ -223,7 +223,7 @@ func TestAProofFromBeforeTheSummaryIsRefusedByName(t *testing.T) {
 	for range 4 {
 		w.accepts(w.next(6)...)
 	}
-	if err := w.authority.Prove(w.now, first); !errors.Is(err, anchor.ErrSummarized) || !strings.Contains(err.Error(), "height 1 ") {
+	if err := w.authority.Direct().Prove(w.now, first); !errors.Is(err, anchor.ErrSummarized) || !strings.Contains(err.Error(), "height 1 ") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -255,7 +255,7 @@ func TestNoSummaryEndsInACarry(t *testing.T) {
 	w.authority.SetPeriod(tiny)
 	carry := w.log.Child(w.forkBlock(), w.forkBlock().Cursor)
 	carry.Tip = chain.BatchRef{ID: chain.Hash{1}, Seq: carry.Tip.Seq + 20}
-	w.must(w.authority.Prove(w.now, []chain.Certificate{w.Commit(w.log, w.forkBlock()), w.Commit(w.log, carry)}, w.Custodians(w.log, carry)...))
+	w.must(w.authority.Direct().Prove(w.now, []chain.Certificate{w.Commit(w.log, w.forkBlock()), w.Commit(w.log, carry)}, w.Custodians(w.log, carry)...))
 	if w.accepts(w.next(6)...); w.authority.Summary() != nil {
 		t.Fatal("a summary ends at a block that is carrying")
 	}
@@ -281,7 +281,7 @@ func TestMisplacedRowsLetNoOldRegistrationInAgain(t *testing.T) {
 			if e.Registration == nil {
 				continue
 			}
-			if _, err := a.Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) && !errors.Is(err, reclog.ErrDamaged) {
+			if _, err := a.Direct().Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) && !errors.Is(err, reclog.ErrDamaged) {
 				t.Fatalf("the registration in entry %d gave %v", e.Index, err)
 			}
 		}

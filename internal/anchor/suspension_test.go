@@ -24,7 +24,7 @@ func (w *world) listOf(validators ...int) (list anchor.Suspensions) {
 
 func (w *world) suspend(validators ...int) {
 	w.Helper()
-	w.must(w.authority.Apply(w.authority.DraftSuspensions(w.now, w.listOf(validators...))))
+	w.must(w.authority.Apply(w.authority.Stakes.DraftSuspensions(w.now, w.listOf(validators...))))
 }
 
 func TestARescueAppliesEveryRegistrationAndCostsNoSecondReset(t *testing.T) {
@@ -163,11 +163,11 @@ func TestTheAnchorLogsOnlyTrueEvidenceAndOnlyOnce(t *testing.T) {
 		wantError(t, err, "evidence must be")
 	}
 	good, noStake := must.Get(post(against(0, vote(0, 1, 1), vote(0, 1, 2)))), must.Get(post(against(5, vote(5, 1, 1), vote(5, 1, 2))))
-	change := w.authority.DraftRequests(w.now, good, noStake, good)
+	change := w.authority.Requests.DraftFor(w.now, good, noStake, good)
 	if len(change.Entries) != 1 {
 		t.Fatalf("the anchor logs %d entries", len(change.Entries))
 	}
-	if w.Write(w.log, w.now, change.Entries[0]); !w.log.HasSignedTwice(w.Key(0).Public()) || w.authority.DraftRequests(w.now, good) != nil {
+	if w.Write(w.log, w.now, change.Entries[0]); !w.log.HasSignedTwice(w.Key(0).Public()) || w.authority.Requests.DraftFor(w.now, good) != nil {
 		t.Fatal("the log lacks the evidence, or takes it again")
 	}
 }

@@ -30,7 +30,7 @@ func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 		for i, name := range []byte(batches) {
 			block := a.Log().Child(a.Log().Checkpoint(), 0)
 			block.Tip = chain.BatchRef{ID: chain.Hash{name}, Seq: uint64(i + 1)}
-			must.Pass(t, a.Prove(began, []chain.Certificate{world.Commit(a.Log(), block)}))
+			must.Pass(t, a.Direct().Prove(began, []chain.Certificate{world.Commit(a.Log(), block)}))
 			if i <= 1 {
 				seconds[a] = &block
 			}

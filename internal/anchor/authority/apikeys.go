@@ -16,25 +16,25 @@ const (
 )
 
 // revocations returns the entries for those requests to log a revoked API key that are new, and have room.
-func (a *Authority) revocations(requests []Request) (entries []anchor.Entry) {
-	logged := sync.OnceValue(a.log.Revocations)
+func (rs *Requests) revocations(requests []Request) (entries []anchor.Entry) {
+	logged := sync.OnceValue(rs.log.Revocations)
 	for _, request := range requests {
 		r, server := request.checked, request.checked.Key
 		// A thief of a retired key may have the members' file of API keys too.
-		isAnchors := r.Key == a.log.Keys().Current()
-		if r.Need != anchor.NeedRevocation || (r.Key == a.genesis.Anchor && !isAnchors) {
+		isAnchors := r.Key == rs.log.Keys().Current()
+		if r.Need != anchor.NeedRevocation || (r.Key == rs.genesis.Anchor && !isAnchors) {
 			continue
 		}
 		if isAnchors {
-			server = a.genesis.Anchor
+			server = rs.genesis.Anchor
 		}
 		e := anchor.Revocation(server, r.Record)
-		if _, found := a.log.Fact(e.Fact.Kind); found || slices.ContainsFunc(entries, func(other anchor.Entry) bool { return other.Fact.Kind == e.Fact.Kind }) {
+		if _, found := rs.log.Fact(e.Fact.Kind); found || slices.ContainsFunc(entries, func(other anchor.Entry) bool { return other.Fact.Kind == e.Fact.Kind }) {
 			continue
 		}
 		// A server sends one at a time, so the drafted entries count against any server's reserve.
-		all, isKnown := logged()+len(entries), isAnchors || a.log.HasStake(server)
-		if all < openRevocations || (isKnown && all < mostRevocations && len(a.log.RevokedAPIKeys(server))+len(entries) < reservedRevocations) {
+		all, isKnown := logged()+len(entries), isAnchors || rs.log.HasStake(server)
+		if all < openRevocations || (isKnown && all < mostRevocations && len(rs.log.RevokedAPIKeys(server))+len(entries) < reservedRevocations) {
 			entries = append(entries, e)
 		}
 	}

@@ -28,7 +28,7 @@ func revoke(a *Authority, server chain.Key, count int) int {
 		requests = append(requests, Request{anchor.Request{Need: anchor.NeedRevocation, Key: server, Record: chain.Hash{byte(i), byte(i >> 8)}}})
 	}
 	before := a.log.Len()
-	must.Do(a.Apply(a.DraftRequests(revokedAt, append(requests, requests[0])...)))
+	must.Do(a.Apply(a.Requests.DraftFor(revokedAt, append(requests, requests[0])...)))
 	return int(a.log.Len() - before)
 }
 
@@ -53,7 +53,7 @@ func TestARetiredKeyRevokesNothingForTheAnchor(t *testing.T) {
 	first, next := c.Anchor.Public(), keys.Generate()
 	c.HandOver(a.log, revokedAt, next)
 	for key, want := range map[chain.Key]int{first: 0, next.Public(): 1} {
-		got := a.revocations([]Request{{anchor.Request{Need: anchor.NeedRevocation, Key: key}}})
+		got := a.Requests.revocations([]Request{{anchor.Request{Need: anchor.NeedRevocation, Key: key}}})
 		if len(got) != want || (want > 0 && got[0].Fact.Kind != anchor.Revocation(first, chain.Hash{}).Fact.Kind) {
 			t.Errorf("got %d entries; want %d, under the first key", len(got), want)
 		}

@@ -20,33 +20,36 @@ var ErrStorage = errors.New("the anchor can't save its log")
 // every member's applies it once the group has committed it. An entry is on disk before anyone can see it.
 // It is not safe for concurrent use.
 type Authority struct {
+	*drafter
+	// Each part drafts one kind of change. Don't keep one, since a log that drops its end gets new ones.
+	Proofs   *Proofs
+	Stakes   *Stakes
+	Rules    *Rules
+	Escrow   *Escrow
+	Requests *Requests
+
+	ring   *keyring.Ring
+	period anchor.Period
+	dir    disk.Dir
+	shelf  *Shelf
+	// summary is the newest, which the log starts from, or nil.
+	summary *anchor.Summary
+	failure error
+	// firstProtocol is what a log that is still empty will start on.
+	firstProtocol release.Protocol
+}
+
+// A drafter has what every change is drafted from. Only the Authority writes to the log.
+type drafter struct {
 	genesis *chain.Genesis
 	log     *anchor.Log
 	// key is the one of the ring that signs for the log as it is.
 	key      chain.Signer
-	ring     *keyring.Ring
 	verifier chain.Verifier
-	period   anchor.Period
-	dir      disk.Dir
-	shelf    *Shelf
-	// summary is the newest, which the log starts from, or nil.
-	summary    *anchor.Summary
-	admissions admissions
-	deposits   *deposits
-	movements  *movements
-	payouts    Payouts
-	petition   petition
-	echoed     map[chain.Key]echo
-	supplies   supplies
-	starts     recentStarts
-	agreed     Agreed
+	agreed   Agreed
 	// announced is the agreed announcement, signed.
 	announced *Pending
-	proofs    proofs
 	timing    timing
-	failure   error
-	// firstProtocol is what a log that is still empty will start on.
-	firstProtocol release.Protocol
 }
 
 // SetPeriod replaces anchor.DefaultPeriod, so that a test need not wait hours for a summary.
@@ -58,22 +61,22 @@ func (a *Authority) StartOn(p release.Protocol) { a.firstProtocol = p }
 // admit follows entries that the log has just folded.
 func (a *Authority) admit(added []anchor.Entry) error {
 	for i := range added {
-		if err := a.deposits.note(&added[i]); err != nil {
+		if err := a.Escrow.deposits.note(&added[i]); err != nil {
 			return err
 		}
-		a.payouts.note(&added[i])
+		a.Escrow.payouts.note(&added[i])
 		if e := &added[i]; e.Registration != nil {
-			a.admissions.admit(e.Registration)
+			a.Stakes.admissions.admit(e.Registration)
 		} else if e.Epoch != nil {
 			a.timing, a.agreed.Overtime = timing{due: e.Epoch.Ends}, 0
 		}
 	}
-	return a.movements.follow(a.log)
+	return a.Escrow.movements.follow(a.log)
 }
 
 // Close releases the log's files.
 func (a *Authority) Close() error {
-	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close(), a.deposits.file.Close(), a.movements.file.Close())
+	return errors.Join(a.shelf.close(), a.Stakes.admissions.departed.file.Close(), a.Escrow.deposits.file.Close(), a.Escrow.movements.file.Close())
 }
 
 // Log returns the live log, for reading only.
@@ -84,20 +87,6 @@ func (a *Authority) Shelf() *Shelf { return a.shelf }
 
 // Summary returns the newest summary, or nil.
 func (a *Authority) Summary() *anchor.Summary { return a.summary }
-
-// Standing returns a key's stake and next nonce after all posted registrations. A damaged table fails only this call.
-func (a *Authority) Standing(key chain.Key) (anchor.Standing, error) {
-	return a.admissions.standing(key)
-}
-
-// Knows reports that a key has had stake or was removed, as far as the entries that are not lost show.
-func (a *Authority) Knows(key chain.Key) (bool, error) {
-	if _, held := a.admissions.keys[key]; held || a.log.Removed(key) {
-		return true, nil
-	}
-	nextNonce, err := a.admissions.departed.nextNonce(key)
-	return nextNonce > 0, err
-}
 
 // Err returns the ErrStorage, ErrNoSecret or ErrSecondHistory that has stopped the anchor, or nil.
 func (a *Authority) Err() error { return a.failure }

@@ -51,15 +51,15 @@ func (a *Authority) Agreed() Agreed { return a.agreed }
 // Restore goes back or forward to a state whose log is held. Nothing then says when the epoch began, so it may have just begun.
 func (a *Authority) Restore(now chain.Time, agreed Agreed) {
 	a.agreed, a.announced, a.timing = agreed, nil, timing{due: now.Add(a.log.EpochLength())}
-	a.signAgreed()
-	a.ForgetProofs()
+	a.Proofs.signAgreed()
+	a.Proofs.ForgetProofs()
 }
 
 // Draft returns the change that adds some entries. An epoch must come first, and a renewal after nothing but starts.
-func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
-	c := &Change{After: a.log.Whole(), Entries: entries, Time: now, Announced: a.agreed.Announced, EpochLeft: a.timing.due.Sub(now), Overtime: a.overtimeAt(now)}
+func (d *drafter) Draft(now chain.Time, entries ...anchor.Entry) *Change {
+	c := &Change{After: d.log.Whole(), Entries: entries, Time: now, Announced: d.agreed.Announced, EpochLeft: d.timing.due.Sub(now), Overtime: d.overtimeAt(now)}
 	for i, e := range entries {
-		if entries[i] = a.log.WithForkBlock(e); e.Epoch != nil {
+		if entries[i] = d.log.WithForkBlock(e); e.Epoch != nil {
 			c.EpochLeft, c.Overtime = e.Epoch.Ends.Sub(now), 0
 		}
 	}
@@ -69,7 +69,7 @@ func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
 // Redraft returns a change that an earlier group may have committed, so that its entries come out byte for byte
 // the same. It returns nil if they no longer follow the log, or would roll back or bar a block that may be final.
 func (a *Authority) Redraft(now chain.Time, old *Change) *Change {
-	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.OpensFork() && !a.MayFork()) || a.makesCommitLate(old) {
+	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.OpensFork() && !a.MayFork()) || a.Proofs.makesCommitLate(old) {
 		return nil
 	}
 	c := a.Draft(now, old.Entries...)
@@ -87,16 +87,16 @@ func (a *Authority) Apply(c *Change) error {
 		return cmp.Or(a.failure, a.fail(err))
 	}
 	if a.log.Fork() != fork || a.log.Required() != cursor || c.handover() != nil {
-		a.proofs.saved = nil
+		a.Proofs.saved = nil
 	}
 	if len(a.log.Lineage()) != starts || c.handover() != nil { // either adds to the entries that a notice rests on
-		a.announced, a.proofs.plain = nil, nil
+		a.announced, a.Proofs.plain = nil, nil
 	}
 	if !c.Announced.equals(a.agreed.Announced) {
 		a.agreed.Announced, a.announced = c.Announced, nil
 	}
-	a.signAgreed()
-	a.trimProofs()
+	a.Proofs.signAgreed()
+	a.Proofs.trimProofs()
 	return nil
 }
 

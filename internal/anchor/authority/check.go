@@ -61,10 +61,10 @@ func (s *Shelf) firstOf(segment uint32) (index uint64) {
 
 // TableCheck returns a check of the tables as they are now. It may run beside the writer.
 func (a *Authority) TableCheck() func() error {
-	index, left := a.shelf.index, a.admissions.departed.table
-	indexRows, leftRows := a.shelf.rows, uint64(a.admissions.departed.Rows)
-	outcomes, outcomeRows := a.deposits.table, a.deposits.Rows
-	moved := *a.movements
+	index, left := a.shelf.index, a.Stakes.admissions.departed.table
+	indexRows, leftRows := a.shelf.rows, uint64(a.Stakes.admissions.departed.Rows)
+	outcomes, outcomeRows := a.Escrow.deposits.table, a.Escrow.deposits.Rows
+	moved := *a.Escrow.movements
 	return func() error {
 		return errors.Join(index.check(indexRows), left.check(leftRows), outcomes.check(outcomeRows), moved.check(moved.rows))
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // CountsCommits is false while a registration is due. A commit bears no time, so a roll call could not tell whether it came too late.
-func (a *Authority) CountsCommits() bool { return a.log.TakesCommits() && !a.isDue(a.log.Required()) }
+func (d *drafter) CountsCommits() bool { return d.log.TakesCommits() && !d.isDue(d.log.Required()) }
 
 // IsKeptBy reports that a reader holds the block's commit or a higher one, with the entries that a roll call needs to take it back.
 func (p *Pending) IsKeptBy(s Saved) bool {
@@ -22,26 +22,26 @@ func (c *RollCall) LacksCommit(kept chain.Height) bool {
 }
 
 // DraftCommit takes back a commit as DraftInherited does a notice. Its headers start at or below a block that the anchor has signed for.
-func (a *Authority) DraftCommit(now chain.Time, commit *anchor.Commit, from chain.Header) (*Change, error) {
+func (ps *Proofs) DraftCommit(now chain.Time, commit *anchor.Commit, from chain.Header) (*Change, error) {
 	block := commit.Certificate.Header
-	if !a.CountsCommits() || !a.awaitsHigher(block) {
+	if !ps.CountsCommits() || !ps.awaitsHigher(block) {
 		return nil, nil
 	}
-	if err := a.log.CheckCommit(a.verifier, commit, from); err != nil {
+	if err := ps.log.CheckCommit(ps.verifier, commit, from); err != nil {
 		return nil, err
 	}
-	c := a.Draft(now)
+	c := ps.Draft(now)
 	c.Announced = &Announcement{Block: block, Time: now, Inherited: true, Unnoticed: true}
 	return c, nil
 }
 
 // HasUnnoticed reports that the inherited block came back as a commit.
-func (a *Authority) HasUnnoticed() bool {
-	return a.agreed.Announced != nil && a.agreed.Announced.Unnoticed
+func (ps *Proofs) HasUnnoticed() bool {
+	return ps.agreed.Announced != nil && ps.agreed.Announced.Unnoticed
 }
 
 // makesCommitLate reports that a change would begin an epoch at whose end a registration is due, which that block lacks.
-func (a *Authority) makesCommitLate(c *Change) bool {
-	return a.HasUnnoticed() && a.log.Registrations() > a.log.Required() &&
+func (ps *Proofs) makesCommitLate(c *Change) bool {
+	return ps.HasUnnoticed() && ps.log.Registrations() > ps.log.Required() &&
 		slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Epoch != nil })
 }

@@ -9,8 +9,12 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// The calls in this file draft a change and apply it at once, with no group and no roll call. They are for tests,
-// benchmarks and simulations that need a log and never lose its disk. Most first start any epoch that is due.
+// Direct drafts a change and applies it at once, with no group and no roll call. It is for tests, benchmarks and
+// simulations that need a log and never lose its disk. Most of its calls first start any epoch that is due.
+type Direct struct{ *Authority }
+
+// Direct returns those calls.
+func (a *Authority) Direct() *Direct { return &Direct{a} }
 
 // Open is Load and a first Tick.
 func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, now chain.Time) (*Authority, error) {
@@ -18,37 +22,37 @@ func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, no
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.Tick(now); err != nil {
+	if _, err := a.Direct().Tick(now); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil
 }
 
 // Tick applies all that DraftEpoch gives, signs any plain notice, and returns when to call again.
-func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
+func (d *Direct) Tick(now chain.Time) (next chain.Time, err error) {
 	for {
-		c, next := a.DraftEpoch(now)
-		if err := a.Apply(c); err != nil {
+		c, next := d.DraftEpoch(now)
+		if err := d.Apply(c); err != nil {
 			return next, err
 		} else if c == nil {
-			a.SignPlain(now)
+			d.Proofs.SignPlain(now)
 			return next, nil
 		}
 	}
 }
 
-func (a *Authority) tickAndApply(now chain.Time, draft func() (*Change, error)) error {
-	if _, err := a.Tick(now); err != nil {
+func (d *Direct) tickAndApply(now chain.Time, draft func() (*Change, error)) error {
+	if _, err := d.Tick(now); err != nil {
 		return err
 	}
-	return a.applyDraft(draft())
+	return d.applyDraft(draft())
 }
 
-func (a *Authority) applyDraft(c *Change, refusal error) error { return cmp.Or(refusal, a.Apply(c)) }
+func (d *Direct) applyDraft(c *Change, refusal error) error { return cmp.Or(refusal, d.Apply(c)) }
 
 // Register posts one registration.
-func (a *Authority) Register(now chain.Time, r chain.Registration) (seq uint64, err error) {
-	rulings, err := a.RegisterAll(now, []chain.Registration{r})
+func (d *Direct) Register(now chain.Time, r chain.Registration) (seq uint64, err error) {
+	rulings, err := d.RegisterAll(now, []chain.Registration{r})
 	if err != nil {
 		return 0, err
 	}
@@ -56,75 +60,75 @@ func (a *Authority) Register(now chain.Time, r chain.Registration) (seq uint64, 
 }
 
 // RegisterAll applies DraftRegistrations.
-func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registration) (rulings []Ruling, err error) {
-	err = a.tickAndApply(now, func() (c *Change, _ error) {
-		c, rulings = a.DraftRegistrations(now, registrations)
+func (d *Direct) RegisterAll(now chain.Time, registrations []chain.Registration) (rulings []Ruling, err error) {
+	err = d.tickAndApply(now, func() (c *Change, _ error) {
+		c, rulings = d.Stakes.DraftRegistrations(now, registrations)
 		return c, nil
 	})
 	return rulings, err
 }
 
 // Remove applies DraftRemoval, and returns the registration's sequence number.
-func (a *Authority) Remove(now chain.Time, key chain.Key) (seq uint64, err error) {
-	seq = a.log.Registrations()
-	return seq, a.tickAndApply(now, func() (*Change, error) { return a.DraftRemoval(now, key) })
+func (d *Direct) Remove(now chain.Time, key chain.Key) (seq uint64, err error) {
+	seq = d.log.Registrations()
+	return seq, d.tickAndApply(now, func() (*Change, error) { return d.Stakes.DraftRemoval(now, key) })
 }
 
-// Consider applies DraftRequests.
-func (a *Authority) Consider(now chain.Time, request Request) error {
-	return a.tickAndApply(now, func() (*Change, error) { return a.DraftRequests(now, request), nil })
+// Consider applies Requests.DraftFor.
+func (d *Direct) Consider(now chain.Time, request Request) error {
+	return d.tickAndApply(now, func() (*Change, error) { return d.Requests.DraftFor(now, request), nil })
 }
 
 // Take is AddProof, and announces the proof.
-func (a *Authority) Take(now chain.Time, proof anchor.Proof) error {
-	if _, err := a.Tick(now); err != nil {
+func (d *Direct) Take(now chain.Time, proof anchor.Proof) error {
+	if _, err := d.Tick(now); err != nil {
 		return err
 	}
-	if _, err := a.AddProof(proof); err != nil {
+	if _, err := d.Proofs.AddProof(proof); err != nil {
 		return err
 	}
-	_, err := a.Tick(now)
+	_, err := d.Tick(now)
 	return err
 }
 
 // Confirm applies DraftFinal, if there is anything to confirm.
-func (a *Authority) Confirm(now chain.Time, alone bool) error {
-	if a.DraftFinal(now, alone) == nil {
+func (d *Direct) Confirm(now chain.Time, alone bool) error {
+	if d.Proofs.DraftFinal(now, alone) == nil {
 		return nil
 	}
-	if err := a.tickAndApply(now, func() (*Change, error) { return a.DraftFinal(now, alone), nil }); err != nil {
+	if err := d.tickAndApply(now, func() (*Change, error) { return d.Proofs.DraftFinal(now, alone), nil }); err != nil {
 		return err
 	}
-	_, err := a.Tick(now) // the epoch may have waited for this
+	_, err := d.Tick(now) // the epoch may have waited for this
 	return err
 }
 
 // Accept makes a checked proof final with no wait for its notice.
-func (a *Authority) Accept(now chain.Time, proof anchor.Proof) error {
-	if err := a.Take(now, proof); err != nil {
+func (d *Direct) Accept(now chain.Time, proof anchor.Proof) error {
+	if err := d.Take(now, proof); err != nil {
 		return err
 	}
-	return a.Confirm(now, true)
+	return d.Confirm(now, true)
 }
 
 // Prove checks a run of commit certificates, and accepts it.
-func (a *Authority) Prove(now chain.Time, run []chain.Certificate, custodians ...anchor.Custodian) error {
-	if _, err := a.Tick(now); err != nil {
+func (d *Direct) Prove(now chain.Time, run []chain.Certificate, custodians ...anchor.Custodian) error {
+	if _, err := d.Tick(now); err != nil {
 		return err
 	}
-	proof, err := a.Checker().Check(run, custodians...)
+	proof, err := d.Proofs.Checker().Check(run, custodians...)
 	if err != nil {
 		return err
 	}
-	return a.Accept(now, proof)
+	return d.Accept(now, proof)
 }
 
 // TakeBack applies DraftBack, and counts the entries that were added.
-func (a *Authority) TakeBack(entries []anchor.Entry) (int, error) {
-	held := a.log.Len()
-	err := a.applyDraft(a.DraftBack(0, entries))
-	return int(a.log.Len() - held), err
+func (d *Direct) TakeBack(entries []anchor.Entry) (int, error) {
+	held := d.log.Len()
+	err := d.applyDraft(d.DraftBack(0, entries))
+	return int(d.log.Len() - held), err
 }
 
 // SkipTo applies DraftSkip.
-func (a *Authority) SkipTo(s *anchor.Summary) error { return a.applyDraft(a.DraftSkip(0, s)) }
+func (d *Direct) SkipTo(s *anchor.Summary) error { return d.applyDraft(d.DraftSkip(0, s)) }

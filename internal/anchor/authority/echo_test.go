@@ -34,7 +34,7 @@ func TestOnlyAValidatorGetsEchoesAndOnlyOneASecond(t *testing.T) {
 		now = now.Add(step.after)
 		before, challenge := a.Log().Len(), chain.Hash{step.challenge}
 		request := anchortest.Request(a.Log(), anchor.NeedEcho, step.key, challenge, 0)
-		must.Pass(t, a.Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, request))))
+		must.Pass(t, a.Direct().Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, request))))
 		added := a.Log().Entries(before, 2)
 		if (len(added) > 0) != step.logged || (step.logged && !added[0].Repeats(step.key.Public(), challenge)) {
 			t.Errorf("request %d added %+v", i, added)

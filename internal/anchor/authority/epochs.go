@@ -57,7 +57,7 @@ func (a *Authority) Follow(now chain.Time, c *Change) error {
 // Restart forgets all but the log, as before a roll call, and goes by the dates in that.
 func (a *Authority) Restart() {
 	a.agreed, a.announced, a.timing = Agreed{Log: a.agreed.Log, Overtime: a.agreed.Overtime}, nil, timing{due: a.log.Epoch().Ends}
-	a.ForgetProofs()
+	a.Proofs.ForgetProofs()
 }
 
 // TakeOver begins a member's signing, after a roll call or a change of leader.
@@ -69,11 +69,11 @@ func (a *Authority) TakeOver(now chain.Time) {
 	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(left), led: now, inherited: waited, otherClock: now >= due}
 }
 
-func (a *Authority) overtimeAt(now chain.Time) time.Duration {
-	if a.timing.led == 0 {
-		return a.agreed.Overtime
+func (d *drafter) overtimeAt(now chain.Time) time.Duration {
+	if d.timing.led == 0 {
+		return d.agreed.Overtime
 	}
-	return a.timing.inherited + max(now.Sub(max(a.timing.led, a.timing.due)), 0)
+	return d.timing.inherited + max(now.Sub(max(d.timing.led, d.timing.due)), 0)
 }
 
 // DraftEpoch starts the next epoch if it is due, and otherwise returns when to call again.
@@ -82,7 +82,7 @@ func (a *Authority) overtimeAt(now chain.Time) time.Duration {
 func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 	// An end more than an epoch away was worked out on a clock that ran ahead.
 	a.timing.due = min(a.timing.due, now.Add(a.log.EpochLength()))
-	if announced := a.announcementAfter(now, a.log.Checkpoint()); !announced.equals(a.agreed.Announced) {
+	if announced := a.Proofs.announcementAfter(now, a.log.Checkpoint()); !announced.equals(a.agreed.Announced) {
 		c := a.Draft(now)
 		c.Announced = announced
 		return c, now
@@ -142,16 +142,16 @@ func (a *Authority) overtime(now chain.Time) (until chain.Time) {
 	return a.timing.graceEnds
 }
 
-func (a *Authority) isDue(seq uint64) bool {
-	return seq < a.log.Registrations() && a.log.DueEpoch(seq) == a.log.Epoch().Number
+func (d *drafter) isDue(seq uint64) bool {
+	return seq < d.log.Registrations() && d.log.DueEpoch(seq) == d.log.Epoch().Number
 }
 
 // isLate reports that a block lacks a registration whose deadline has passed, and so must not become final.
-func (a *Authority) isLate(now chain.Time, block *chain.Header) bool {
-	return now.Add(a.timing.overrun) >= a.timing.due && a.isDue(block.Cursor)
+func (d *drafter) isLate(now chain.Time, block *chain.Header) bool {
+	return now.Add(d.timing.overrun) >= d.timing.due && d.isDue(block.Cursor)
 }
 
 // MayFork is false while a fork would roll back a block that may be final, and on a closed chain.
-func (a *Authority) MayFork() bool {
-	return (a.announced == nil || !a.announced.Inherited) && a.log.Closing() == nil
+func (d *drafter) MayFork() bool {
+	return (d.announced == nil || !d.announced.Inherited) && d.log.Closing() == nil
 }

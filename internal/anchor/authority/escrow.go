@@ -22,6 +22,14 @@ const (
 	mostAhead = 5 * time.Minute
 )
 
+// Escrow drafts the movements of money, and a closed chain's payouts. It keeps those that a summary forgets.
+type Escrow struct {
+	*drafter
+	deposits  *deposits
+	movements *movements
+	payouts   Payouts
+}
+
 // An Instruction asks for a deposit, a claim or a forced withdrawal.
 type Instruction struct {
 	deposit chain.Movement
@@ -59,11 +67,11 @@ type Result struct {
 }
 
 // DraftMovements judges instructions in order, and returns a nil change if none adds an entry.
-func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (*Change, []Result) {
-	escrow := a.log.Escrow()
+func (es *Escrow) DraftMovements(now chain.Time, instructions []Instruction) (*Change, []Result) {
+	escrow := es.log.Escrow()
 	t := teller{
-		log: a.log, escrow: escrow, now: now, supply: escrow.Supply(), outflow: escrow.Outflow,
-		deposits: a.deposits, claimed: map[chain.Key]uint64{},
+		log: es.log, escrow: escrow, now: now, supply: escrow.Supply(), outflow: escrow.Outflow,
+		deposits: es.deposits, claimed: map[chain.Key]uint64{},
 	}
 	for _, m := range escrow.Between(escrow.Settled, t.supply.Movements) {
 		if m.Kind == chain.MovementClaim || m.Kind == chain.MovementForced {
@@ -86,7 +94,7 @@ func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (
 	if len(t.entries) == 0 {
 		return nil, results
 	}
-	return a.Draft(now, t.entries...), results
+	return es.Draft(now, t.entries...), results
 }
 
 // A teller is the escrow as the movements that are drafted so far would leave it.
@@ -259,12 +267,12 @@ func (t *teller) move(m chain.Movement) (err error) {
 }
 
 // DraftConfirmation confirms the movements among so many entries, which a quorum has saved. It returns nil if there is no new one.
-func (a *Authority) DraftConfirmation(now chain.Time, saved uint64) *Change {
-	escrow := a.log.Escrow()
+func (es *Escrow) DraftConfirmation(now chain.Time, saved uint64) *Change {
+	escrow := es.log.Escrow()
 	waiting := escrow.Between(escrow.Confirmed, escrow.Supply().Movements)
 	count, _ := slices.BinarySearchFunc(waiting, saved, func(m anchor.HeldMovement, saved uint64) int { return cmp.Compare(m.Index, saved) })
 	if count == 0 {
 		return nil
 	}
-	return a.Draft(now, anchor.EscrowStep{Confirmed: escrow.Confirmed + uint64(count)}.Entry())
+	return es.Draft(now, anchor.EscrowStep{Confirmed: escrow.Confirmed + uint64(count)}.Entry())
 }

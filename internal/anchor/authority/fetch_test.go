@@ -27,7 +27,7 @@ func histories() (c *anchortest.Chain, entries []anchor.Entry, load func(dir dis
 	return c, entries, func(dir disk.Dir, shared, own int) *authority.Authority {
 		a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
 		a.SetPeriod(anchor.Period{Batches: 200})
-		must.Get(a.TakeBack(entries[:shared]))
+		must.Get(a.Direct().TakeBack(entries[:shared]))
 		for i := range own {
 			must.Do(a.Apply(a.Draft(2, anchor.Entry{Token: &chain.Hash{1}, Record: &chain.Hash{byte(i)}})))
 		}
@@ -71,7 +71,7 @@ func TestAMemberFetchesTheGroupsLogWhateverItHolds(t *testing.T) {
 			wantServes(t, a, entries, 0)
 			wantServes(t, load(dir.Clone(), 0, 0), entries, 0)
 			for i := range 8 {
-				if key := c.Key(i).Public(); must.Get(a.Standing(key)) != must.Get(whole.Standing(key)) {
+				if key := c.Key(i).Public(); must.Get(a.Stakes.Standing(key)) != must.Get(whole.Stakes.Standing(key)) {
 					t.Errorf("validator %d stands otherwise", i)
 				}
 			}
@@ -83,8 +83,8 @@ func TestAMemberCrossesTheSuppliersGap(t *testing.T) {
 	_, entries, load := histories()
 	summary := load(disk.NewMemory(), 600, 0).Summary()
 	restored := load(disk.NewMemory(), 20, 0)
-	must.Pass(t, restored.SkipTo(summary))
-	must.Get(restored.TakeBack(entries[summary.Len():]))
+	must.Pass(t, restored.Direct().SkipTo(summary))
+	must.Get(restored.Direct().TakeBack(entries[summary.Len():]))
 	for name, held := range map[string][2]int{"nothing": {0, 0}, "a part of the gap": {100, 0}, "a lost end in the gap": {100, 5}} {
 		t.Run(name, func(t *testing.T) {
 			a := load(disk.NewMemory(), held[0], held[1])
@@ -124,7 +124,7 @@ func TestAnUnsureResetGivesWayToABlockThatMayBeFinal(t *testing.T) {
 		t.Fatal("it gave the reset up with no cause")
 	}
 	notice := a.Log().SignNotice(c.Anchor, c.Run(a.Log(), a.Log().Checkpoint(), 0, 1)[0].Header, 2)
-	must.Pass(t, a.Apply(must.Get(a.DraftInherited(3, &notice))))
+	must.Pass(t, a.Apply(must.Get(a.Proofs.DraftInherited(3, &notice))))
 	if a.Redraft(3, reset) != nil {
 		t.Error("the reset rolls the block back")
 	}

@@ -20,18 +20,18 @@ type Grant struct {
 }
 
 // Grant returns a key's newest. The tokens of earlier releases have none.
-func (a *Authority) Grant(key chain.Key) (g Grant, found bool) {
-	body, found := a.log.Fact(grantKind(key))
+func (s *Stakes) Grant(key chain.Key) (g Grant, found bool) {
+	body, found := s.log.Fact(grantKind(key))
 	found = found && json.Unmarshal(body, &g) == nil
 	return g, found
 }
 
 // DraftGrant returns nil if the log shows that grant already. One from before the last start is logged again, since
 // a restore may have lost a larger one, which could come back until a quorum has saved that start.
-func (a *Authority) DraftGrant(now chain.Time, key chain.Key, maxStake chain.Stake) *Change {
-	if was, _ := a.Grant(key); was.MaxStake == maxStake && !a.log.HasStartedSince(was.Index) {
+func (s *Stakes) DraftGrant(now chain.Time, key chain.Key, maxStake chain.Stake) *Change {
+	if was, _ := s.Grant(key); was.MaxStake == maxStake && !s.log.HasStartedSince(was.Index) {
 		return nil
 	}
-	body := must.Get(json.Marshal(Grant{MaxStake: maxStake, Index: a.log.Len()}))
-	return a.Draft(now, anchor.Entry{Fact: &anchor.Fact{Kind: grantKind(key), Body: body}})
+	body := must.Get(json.Marshal(Grant{MaxStake: maxStake, Index: s.log.Len()}))
+	return s.Draft(now, anchor.Entry{Fact: &anchor.Fact{Kind: grantKind(key), Body: body}})
 }

@@ -103,13 +103,13 @@ func (t *movements) supplyBefore(number uint64) (_ chain.Supply, known bool) {
 }
 
 // OldMovements lists up to count of the log's from a number on, as far as any gap. It returns ErrLost if the first is in one.
-func (a *Authority) OldMovements(from, count uint64) (api.Movements, error) {
-	first, err := a.movements.read(from)
+func (es *Escrow) OldMovements(from, count uint64) (api.Movements, error) {
+	first, err := es.movements.read(from)
 	if err != nil || first.Kind == 0 {
 		return api.Movements{}, cmp.Or(err, ErrLost)
 	}
 	page := api.Movements{Before: first.Before, Movements: []api.Movement{}}
-	err = a.movements.readRun(from, count, func(number uint64, row movementRow) {
+	err = es.movements.readRun(from, count, func(number uint64, row movementRow) {
 		if row.Kind != 0 && number == from+uint64(len(page.Movements)) {
 			page.Movements = append(page.Movements, api.Movement{Number: number, Movement: row.movement(), Time: row.Time, Balance: row.Balance})
 		}

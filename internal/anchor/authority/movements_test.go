@@ -35,14 +35,14 @@ func TestMovementsAreListedOnceTheirGapIsFilled(t *testing.T) {
 		must.Pass(t, whole.Apply(whole.Draft(21, anchor.Entry{Proof: &block})))
 	}
 	entries, summary := whole.Log().Entries(0, int(whole.Log().Len())), whole.Log().Summarize(c.Anchor, anchor.Period{Batches: 5})
-	want := must.Get(whole.OldMovements(0, count))
+	want := must.Get(whole.Escrow.OldMovements(0, count))
 
 	for _, held := range []int{2, 7} {
 		dir := disk.NewMemory()
 		a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
-		must.Get(a.TakeBack(entries[:held]))
-		must.Pass(t, a.SkipTo(summary))
-		if _, err := a.OldMovements(count-1, 1); !errors.Is(err, authority.ErrLost) {
+		must.Get(a.Direct().TakeBack(entries[:held]))
+		must.Pass(t, a.Direct().SkipTo(summary))
+		if _, err := a.Escrow.OldMovements(count-1, 1); !errors.Is(err, authority.ErrLost) {
 			t.Fatalf("a movement in the gap gave %v", err)
 		}
 		unfilled := dir.Clone()
@@ -53,7 +53,7 @@ func TestMovementsAreListedOnceTheirGapIsFilled(t *testing.T) {
 		cut := dir.Clone()
 		must.Pass(t, disk.Replace(cut, "movements", disk.Bytes(must.Get(disk.ReadAll(unfilled, "movements")))))
 		for name, a := range map[string]*authority.Authority{"running": a, "restarted": load(dir.Clone(), 0, 0), "after a power cut": load(cut, 0, 0)} {
-			if got, err := a.OldMovements(0, count); len(want.Movements) != count || !reflect.DeepEqual(got, want) {
+			if got, err := a.Escrow.OldMovements(0, count); len(want.Movements) != count || !reflect.DeepEqual(got, want) {
 				t.Errorf("from %d entries, %s: got %+v, %v, want %+v", held, name, got, err, want)
 			}
 		}

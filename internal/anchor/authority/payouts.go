@@ -20,7 +20,7 @@ type Payouts struct {
 }
 
 // Payouts returns the log's, for reading only.
-func (a *Authority) Payouts() *Payouts { return &a.payouts }
+func (es *Escrow) Payouts() *Payouts { return &es.payouts }
 
 // Sum adds them up.
 func (p *Payouts) Sum() uint64 { return p.sum }
@@ -89,9 +89,9 @@ type Paying struct {
 }
 
 // DraftPayouts judges claims in order, and returns a nil change if none adds an entry.
-func (a *Authority) DraftPayouts(now chain.Time, claims []Claim) (*Change, []Paying) {
-	results, closed := make([]Paying, len(claims)), a.log.Closed()
-	t := till{log: a.log, logged: &a.payouts, drafted: map[string]api.Payout{}}
+func (es *Escrow) DraftPayouts(now chain.Time, claims []Claim) (*Change, []Paying) {
+	results, closed := make([]Paying, len(claims)), es.log.Closed()
+	t := till{log: es.log, logged: &es.payouts, drafted: map[string]api.Payout{}}
 	for i, c := range claims {
 		if closed == nil || closed.ID != c.closing {
 			results[i].Err = api.Refuse(api.CodeNotReady, "the anchor's log has changed since the claim was checked")
@@ -99,7 +99,7 @@ func (a *Authority) DraftPayouts(now chain.Time, claims []Claim) (*Change, []Pay
 		}
 		payout := api.Payout{ID: c.account.String(), Account: c.account, To: c.to, Amount: c.worth}
 		// Only a proof shows how many movements the ledger has made, so the first claim brings the refunds.
-		for _, m := range a.log.Closing().Unmade(c.made) {
+		for _, m := range es.log.Closing().Unmade(c.made) {
 			if m.Kind == chain.MovementDeposit {
 				t.refund(m)
 			} else if m.Kind == chain.MovementClaim && m.To == c.to && c.account.IsExit() {
@@ -111,7 +111,7 @@ func (a *Authority) DraftPayouts(now chain.Time, claims []Claim) (*Change, []Pay
 	if len(t.entries) == 0 {
 		return nil, results
 	}
-	return a.Draft(now, t.entries...), results
+	return es.Draft(now, t.entries...), results
 }
 
 // A till is a closed escrow as the payouts that are drafted so far would leave it.

@@ -40,93 +40,93 @@ func (p *Pending) IsSavedBy(s Saved) bool {
 }
 
 // Notices returns the proofs that wait, by rising height. The slice never changes.
-func (a *Authority) Notices() []*Pending {
-	if a.announced == nil {
-		return slices.Clip(a.proofs.plain)
+func (ps *Proofs) Notices() []*Pending {
+	if ps.announced == nil {
+		return slices.Clip(ps.plain)
 	}
-	return append(slices.Clip(a.proofs.plain), a.announced)
+	return append(slices.Clip(ps.plain), ps.announced)
 }
 
 // Pending returns the proof that has waited longest, or nil.
-func (a *Authority) Pending() *Pending {
-	if len(a.proofs.plain) > 0 {
-		return a.proofs.plain[0]
+func (ps *Proofs) Pending() *Pending {
+	if len(ps.plain) > 0 {
+		return ps.plain[0]
 	}
-	return a.announced
+	return ps.announced
 }
 
 // signAgreed signs the agreed announcement, unless that is signed already or the log has passed it.
-func (a *Authority) signAgreed() {
-	switch n := a.agreed.Announced; {
-	case n == nil || !a.log.Awaits(n.Block) || (n.Unnoticed && !a.CountsCommits()):
-		a.agreed.Announced, a.announced = nil, nil
-	case a.announced == nil:
-		a.announced = &Pending{Notice: a.log.SignNotice(a.key, n.Block, n.Time), Inherited: n.Inherited}
+func (ps *Proofs) signAgreed() {
+	switch n := ps.agreed.Announced; {
+	case n == nil || !ps.log.Awaits(n.Block) || (n.Unnoticed && !ps.CountsCommits()):
+		ps.agreed.Announced, ps.announced = nil, nil
+	case ps.announced == nil:
+		ps.announced = &Pending{Notice: ps.log.SignNotice(ps.key, n.Block, n.Time), Inherited: n.Inherited}
 	}
 }
 
 // SignPlain signs a plain notice for the newest proof if that needs one, and reports whether it did.
-func (a *Authority) SignPlain(now chain.Time) bool {
-	plain, block := a.proofs.plain, a.nextBlock(now, a.log.Checkpoint())
-	if len(plain) > 0 && a.isLate(now, &plain[0].Block) {
-		a.proofs.plain = nil
+func (ps *Proofs) SignPlain(now chain.Time) bool {
+	plain, block := ps.plain, ps.nextBlock(now, ps.log.Checkpoint())
+	if len(plain) > 0 && ps.isLate(now, &plain[0].Block) {
+		ps.plain = nil
 	}
-	if block == nil || block.Cursor != a.log.Required() || a.announced != nil || (len(plain) > 0 && plain[len(plain)-1].Block.Height >= block.Height) {
+	if block == nil || block.Cursor != ps.log.Required() || ps.announced != nil || (len(plain) > 0 && plain[len(plain)-1].Block.Height >= block.Height) {
 		return false
 	}
-	a.proofs.plain = append(plain, &Pending{Notice: a.log.SignNotice(a.key, *block, now), CommitsAfter: a.log.LenForCommit(*block)})
+	ps.plain = append(plain, &Pending{Notice: ps.log.SignNotice(ps.key, *block, now), CommitsAfter: ps.log.LenForCommit(*block)})
 	return true
 }
 
 // announcementAfter returns the one that should stand at a checkpoint.
-func (a *Authority) announcementAfter(now chain.Time, checkpoint chain.Header) *Announcement {
-	if n := a.agreed.Announced; n != nil && n.Block.Height > checkpoint.Height && (n.Inherited || !a.isLate(now, &n.Block)) {
+func (ps *Proofs) announcementAfter(now chain.Time, checkpoint chain.Header) *Announcement {
+	if n := ps.agreed.Announced; n != nil && n.Block.Height > checkpoint.Height && (n.Inherited || !ps.isLate(now, &n.Block)) {
 		return n
 	}
-	if block := a.nextBlock(now, checkpoint); block != nil && block.Cursor > max(checkpoint.Cursor, a.log.Required()) {
+	if block := ps.nextBlock(now, checkpoint); block != nil && block.Cursor > max(checkpoint.Cursor, ps.log.Required()) {
 		return &Announcement{Block: *block, Time: now}
 	}
 	return nil
 }
 
 // DraftInherited takes back a notice from before the roll call, and returns nil unless it is the highest yet.
-func (a *Authority) DraftInherited(now chain.Time, n *anchor.Notice) (*Change, error) {
-	if !a.awaitsHigher(n.Block) {
+func (ps *Proofs) DraftInherited(now chain.Time, n *anchor.Notice) (*Change, error) {
+	if !ps.awaitsHigher(n.Block) {
 		return nil, nil
 	}
-	if err := a.log.CheckNotice(a.verifier, n); err != nil {
+	if err := ps.log.CheckNotice(ps.verifier, n); err != nil {
 		return nil, err
 	}
-	c := a.Draft(now)
+	c := ps.Draft(now)
 	c.Announced = &Announcement{Block: n.Block, Time: n.Time, Inherited: true}
 	return c, nil
 }
 
-func (a *Authority) awaitsHigher(block chain.Header) bool {
-	return a.log.Awaits(block) && (a.announced == nil || a.announced.Block.Height < block.Height)
+func (ps *Proofs) awaitsHigher(block chain.Header) bool {
+	return ps.log.Awaits(block) && (ps.announced == nil || ps.announced.Block.Height < block.Height)
 }
 
 // DraftFinal logs the highest proof whose notice a quorum has, or the highest of all if the anchor is alone.
 // DraftEpoch must have had nothing to do.
-func (a *Authority) DraftFinal(now chain.Time, alone bool) *Change {
-	notices := a.Notices()
+func (ps *Proofs) DraftFinal(now chain.Time, alone bool) *Change {
+	notices := ps.Notices()
 	count := sort.Search(len(notices), func(i int) bool {
-		saved, set := a.NoticeSaved(notices[i])
+		saved, set := ps.NoticeSaved(notices[i])
 		return !alone && !set.IsQuorum(saved)
 	})
 	if count == 0 {
 		return nil
 	}
 	p := notices[count-1]
-	if !p.Inherited && a.isLate(now, &p.Block) {
+	if !p.Inherited && ps.isLate(now, &p.Block) {
 		return nil
 	}
-	return a.draftProof(now, p)
+	return ps.draftProof(now, p)
 }
 
-func (a *Authority) draftProof(now chain.Time, p *Pending) *Change {
-	c := a.Draft(now, anchor.Entry{Proof: &p.Block})
-	c.Announced = a.announcementAfter(now, p.Block)
+func (ps *Proofs) draftProof(now chain.Time, p *Pending) *Change {
+	c := ps.Draft(now, anchor.Entry{Proof: &p.Block})
+	c.Announced = ps.announcementAfter(now, p.Block)
 	if p.Inherited { // a deadline may have passed in the outage, and the proof came before it
 		c.Time = p.Time
 	}
@@ -134,8 +134,8 @@ func (a *Authority) draftProof(now chain.Time, p *Pending) *Change {
 }
 
 // NoticeFor returns the notice that stands for a proof's entry which the log has lost, or nil unless its block could be the next checkpoint.
-func (a *Authority) NoticeFor(lost *anchor.Entry) *anchor.Notice {
-	if n := a.log.SignNotice(a.key, *lost.Proof, lost.Time); a.log.CheckNotice(a.verifier, &n) == nil {
+func (ps *Proofs) NoticeFor(lost *anchor.Entry) *anchor.Notice {
+	if n := ps.log.SignNotice(ps.key, *lost.Proof, lost.Time); ps.log.CheckNotice(ps.verifier, &n) == nil {
 		return &n
 	}
 	return nil
@@ -143,9 +143,9 @@ func (a *Authority) NoticeFor(lost *anchor.Entry) *anchor.Notice {
 
 // DraftFinalAgain logs the block of a NoticeFor. It was final once, so it waits for no quorum. Unless the roll call was
 // skipped, that has brought back a notice at least as high, or else no quorum made the block final and this returns nil.
-func (a *Authority) DraftFinalAgain(now chain.Time, lost *anchor.Notice, skipped bool) *Change {
-	if !skipped && (a.MayFork() || a.announced.Block.Height < lost.Block.Height) {
+func (ps *Proofs) DraftFinalAgain(now chain.Time, lost *anchor.Notice, skipped bool) *Change {
+	if !skipped && (ps.MayFork() || ps.announced.Block.Height < lost.Block.Height) {
 		return nil
 	}
-	return a.draftProof(now, &Pending{Notice: *lost, Inherited: true})
+	return ps.draftProof(now, &Pending{Notice: *lost, Inherited: true})
 }

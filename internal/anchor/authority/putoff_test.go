@@ -58,7 +58,7 @@ func TestAChangeThatWasPutOffIsDatedByItsOwnEntry(t *testing.T) {
 				for range 20 {
 					c.Write(whole, start.Add(2*time.Hour), anchor.Entry{Proof: &c.Run(whole, whole.Checkpoint(), 0, 1)[0].Header})
 				}
-				must.Get(a.TakeBack(whole.Entries(a.log.Len(), 1000)))
+				must.Get(a.Direct().TakeBack(whole.Entries(a.log.Len(), 1000)))
 				return a
 			}
 			editEnactments(t, goOn(), edit)

@@ -227,12 +227,12 @@ func (a *Authority) fillGap(entries []anchor.Entry) error {
 	if record == nil {
 		return nil
 	}
-	if err := errors.Join(a.shelf.refill.save(record), a.deposits.noteRefill(record.Entries, a.log.Len())); err != nil {
+	if err := errors.Join(a.shelf.refill.save(record), a.Escrow.deposits.noteRefill(record.Entries, a.log.Len())); err != nil {
 		return err
 	}
 	a.log.DatePutOff(a.shelvedEntry)
 	// A gap fills from its end, so the later movements have waited for these.
-	if filled, err := a.movements.noteRefill(record.Entries); err != nil || !filled {
+	if filled, err := a.Escrow.movements.noteRefill(record.Entries); err != nil || !filled {
 		return err
 	}
 	return a.noteRefills()
@@ -243,8 +243,8 @@ func (a *Authority) noteRefills() error {
 	for _, run := range slices.SortedFunc(slices.Values(a.shelf.refill.runs), func(a, b storedRun) int { return cmp.Compare(a.first, b.first) }) {
 		// The shelf leaves out what the log has dropped since, and its check names any damage.
 		entries, _ := a.shelf.Entries(run.first, int(run.end-run.first), a.log.Len())
-		_, err := a.movements.noteRefill(entries)
-		if err := errors.Join(err, a.deposits.noteRefill(entries, a.log.Len())); err != nil {
+		_, err := a.Escrow.movements.noteRefill(entries)
+		if err := errors.Join(err, a.Escrow.deposits.noteRefill(entries, a.log.Len())); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,15 @@ const (
 	startsApart = time.Second
 )
 
+// Requests drafts what nodes ask for with no token. It remembers only enough to count them and to space them out.
+type Requests struct {
+	*drafter
+	petition petition
+	echoed   map[chain.Key]echo
+	supplies supplies
+	starts   recentStarts
+}
+
 // A Request is one whose signature CheckRequest has checked.
 type Request struct{ checked anchor.Request }
 
@@ -62,26 +71,26 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 	return Request{r}, nil
 }
 
-// DraftRequests returns what nodes' requests call for, or nil. Nodes see the log late, so one that is out of date is no error.
-func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
-	entries := a.revocations(requests)
+// DraftFor returns what nodes' requests call for, or nil. Nodes see the log late, so one that is out of date is no error.
+func (rs *Requests) DraftFor(now chain.Time, requests ...Request) *Change {
+	entries := rs.revocations(requests)
 	var renews bool
 	accused := map[chain.Key]bool{}
 	for _, request := range requests {
 		switch r := request.checked; {
-		case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record) && a.starts.admit(now, r.Key):
+		case r.Need == anchor.NeedStart && r.Listed == rs.log.ListedRecord(r.Key) && rs.log.AwaitsStart(r.Key, r.Record) && rs.starts.admit(now, r.Key):
 			entries = append(entries, anchor.Entry{Started: &r.Key, Record: &r.Record})
-		case r.Need == anchor.NeedEcho && a.admitEcho(now, &r):
+		case r.Need == anchor.NeedEcho && rs.admitEcho(now, &r):
 			entries = append(entries, anchor.Echo(r.Key, r.Record))
-		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.MayFork():
-			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
-		case r.Need == anchor.NeedEvidence && a.log.AwaitsEvidence(r.Evidence) && !accused[r.Evidence.Validator]:
+		case r.Need == anchor.NeedFork && !rs.log.Outdates(r.Progress) && rs.MayFork():
+			renews = rs.petitionForFork(now, r.Key, r.Progress) || renews
+		case r.Need == anchor.NeedEvidence && rs.log.AwaitsEvidence(r.Evidence) && !accused[r.Evidence.Validator]:
 			entries, accused[r.Evidence.Validator] = append(entries, anchor.Evidence(r.Evidence)), true
 		case r.Need == anchor.NeedSupply:
-			a.supplies.note(a.log, r.Key, r.Supply)
+			rs.supplies.note(rs.log, r.Key, r.Supply)
 		}
 	}
-	if step := a.supplies.step(a.log); step != nil && !renews && a.log.Closing() == nil {
+	if step := rs.supplies.step(rs.log); step != nil && !renews && rs.log.Closing() == nil {
 		entries = append(entries, step.Entry())
 	}
 	if renews {
@@ -90,7 +99,7 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 	if len(entries) == 0 {
 		return nil
 	}
-	return a.Draft(now, entries...)
+	return rs.Draft(now, entries...)
 }
 
 func (s *recentStarts) admit(now chain.Time, key chain.Key) bool {
@@ -103,33 +112,33 @@ func (s *recentStarts) admit(now chain.Time, key chain.Key) bool {
 }
 
 // admitEcho answers a validator whose chain stands still, once for each challenge.
-func (a *Authority) admitEcho(now chain.Time, r *anchor.Request) bool {
-	if a.log.Outdates(r.Progress) || !a.log.SetAt(a.log.Required()).Has(r.Key) || !a.log.Allows(release.Echoes) {
+func (rs *Requests) admitEcho(now chain.Time, r *anchor.Request) bool {
+	if rs.log.Outdates(r.Progress) || !rs.log.SetAt(rs.log.Required()).Has(r.Key) || !rs.log.Allows(release.Echoes) {
 		return false
 	}
-	maps.DeleteFunc(a.echoed, func(_ chain.Key, last echo) bool { return a.log.Outdates(last.seen) })
-	if last, found := a.echoed[r.Key]; found && (last.challenge == r.Record || now.Sub(last.at).Abs() < startsApart) {
+	maps.DeleteFunc(rs.echoed, func(_ chain.Key, last echo) bool { return rs.log.Outdates(last.seen) })
+	if last, found := rs.echoed[r.Key]; found && (last.challenge == r.Record || now.Sub(last.at).Abs() < startsApart) {
 		return false
 	}
-	a.echoed[r.Key] = echo{ask{r.Progress, now}, r.Record}
+	rs.echoed[r.Key] = echo{ask{r.Progress, now}, r.Record}
 	return true
 }
 
 // petitionForFork calls for a renewal once over a third of the set that would sign the fork block has asked. Unless a third
 // of the coming set has too, the fork must be older, but absent joiners can't hold it up.
-func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) bool {
-	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
+func (rs *Requests) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) bool {
+	set, coming := rs.log.SetAt(rs.log.Required()), rs.log.SetAt(rs.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
-	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
+	age := now.Sub(rs.log.Opening(rs.log.Fork()).Time)
 	if age.Abs() < leastForkAge || (!set.Has(key) && !coming.Has(key)) {
 		return false
 	}
-	a.petition[key] = ask{seen, now}
-	maps.DeleteFunc(a.petition, func(_ chain.Key, last ask) bool {
-		return a.log.Outdates(last.seen) || now.Sub(last.at).Abs() > askHolds
+	rs.petition[key] = ask{seen, now}
+	maps.DeleteFunc(rs.petition, func(_ chain.Key, last ask) bool {
+		return rs.log.Outdates(last.seen) || now.Sub(last.at).Abs() > askHolds
 	})
 	asks := func(key chain.Key) bool {
-		_, asked := a.petition[key]
+		_, asked := rs.petition[key]
 		return asked
 	}
 	return set.MeetsEveryQuorum(set.StakeOf(asks)) && (age.Abs() >= leastForkAgeAlone || coming.MeetsEveryQuorum(coming.StakeOf(asks)))

@@ -103,7 +103,7 @@ func (c *RollCall) isPast(proof *anchor.Entry, lineage anchor.Lineage) bool {
 
 // Noted returns the height of the pending block, or else of the checkpoint.
 func (c *RollCall) Noted() chain.Height {
-	if pending := c.authority.Pending(); pending != nil {
+	if pending := c.authority.Proofs.Pending(); pending != nil {
 		return pending.Block.Height
 	}
 	return c.log.Checkpoint().Height
@@ -111,7 +111,7 @@ func (c *RollCall) Noted() chain.Height {
 
 // LacksWord reports that a reader whose log is a part of this one must hand back a notice or a commit before its answer counts.
 func (c *RollCall) LacksWord(s Saved) bool {
-	return c.authority.isOnFork(s) && (s.Noted > c.Noted() || c.LacksCommit(s.Kept))
+	return c.authority.Proofs.isOnFork(s) && (s.Noted > c.Noted() || c.LacksCommit(s.Kept))
 }
 
 // ShowReset notes a checked reset.
@@ -211,7 +211,7 @@ func (c *RollCall) Complete(listened time.Duration) bool {
 
 func (c *RollCall) needed() Sets {
 	sets := Sets{c.log.SetAt(c.log.Required())}
-	if pending := c.authority.Pending(); pending != nil {
+	if pending := c.authority.Proofs.Pending(); pending != nil {
 		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
 	}
 	if c.MissesRecalled() {

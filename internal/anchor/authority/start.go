@@ -60,7 +60,7 @@ func LoadWith(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.D
 		if errors.Is(failure, ErrNoSecret) || errors.Is(failure, anchor.ErrTooOld) {
 			return nil, failure
 		}
-		if failure == nil && !a.deposits.unread && a.TableCheck()() == nil {
+		if failure == nil && !a.Escrow.deposits.unread && a.TableCheck()() == nil {
 			return a, nil
 		}
 		// The start may be all that leads past a lost file.
@@ -104,16 +104,20 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	if err != nil {
 		return nil, errors.Join(err, shelf.close(), left.file.Close(), outcomes.file.Close())
 	}
+	d := &drafter{genesis: g, log: anchor.NewLog(g), key: ring.First(), verifier: v}
 	a = &Authority{
-		genesis: g, log: anchor.NewLog(g), key: ring.First(), ring: ring, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
-		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{}, echoed: map[chain.Key]echo{},
-		deposits: &deposits{table: outcomes, newest: map[uint32]uint64{}}, movements: &movements{table: moved},
+		drafter: d, ring: ring, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
+		Proofs:   &Proofs{drafter: d},
+		Stakes:   &Stakes{d, admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}},
+		Rules:    &Rules{d},
+		Escrow:   &Escrow{drafter: d, deposits: &deposits{table: outcomes, newest: map[uint32]uint64{}}, movements: &movements{table: moved}},
+		Requests: &Requests{drafter: d, petition: petition{}, echoed: map[chain.Key]echo{}},
 	}
 	var from reclog.Ref
 	if skipping {
 		from, err = a.readStart()
 	} else {
-		a.admissions.follow(a.log)
+		a.Stakes.admissions.follow(a.log)
 	}
 	if err == nil {
 		err = a.replay(from)
@@ -159,15 +163,15 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	if err := a.log.CheckSummary(a.verifier, summary); err != nil {
 		return from, err
 	}
-	a.admissions.floor = head.NonceFloor
-	a.admissions.departed.departedEnds = head.Departed
+	a.Stakes.admissions.floor = head.NonceFloor
+	a.Stakes.admissions.departed.departedEnds = head.Departed
 	at, err := a.shelf.index.read(summary.Last.Index / indexEvery)
 	a.shelf.rows = summary.Last.Index/indexEvery + 1
-	if err = errors.Join(err, a.startFrom(summary), a.deposits.resume(outcomes)); err == nil && head.Version == startWithoutDeposits {
-		err = a.deposits.skip(summary, a.log, 0, 0)
-		a.deposits.unread = a.deposits.UnseenUntil != 0 || a.log.Escrow().IsOpen()
+	if err = errors.Join(err, a.startFrom(summary), a.Escrow.deposits.resume(outcomes)); err == nil && head.Version == startWithoutDeposits {
+		err = a.Escrow.deposits.skip(summary, a.log, 0, 0)
+		a.Escrow.deposits.unread = a.Escrow.deposits.UnseenUntil != 0 || a.log.Escrow().IsOpen()
 	}
-	a.movements.rows = a.log.Escrow().Base.Movements // if the file lacks them, its check has the whole log read
+	a.Escrow.movements.rows = a.log.Escrow().Base.Movements // if the file lacks them, its check has the whole log read
 	return at.Ref, err
 }
 
@@ -177,7 +181,7 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 		return err
 	}
 	a.summary, a.timing.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
-	a.admissions.follow(a.log)
+	a.Stakes.admissions.follow(a.log)
 	return a.followKey()
 }
 
@@ -189,9 +193,9 @@ func (a *Authority) skipGap(s *anchor.Summary) error {
 		return err
 	}
 	if a.log.FirstCursor() > held {
-		a.admissions.floor = a.log.FirstCursor()
+		a.Stakes.admissions.floor = a.log.FirstCursor()
 	}
-	return errors.Join(a.deposits.skip(s, a.log, moved, refused), a.movements.follow(a.log))
+	return errors.Join(a.Escrow.deposits.skip(s, a.log, moved, refused), a.Escrow.movements.follow(a.log))
 }
 
 // replay folds the records from a place on, a run at a time, so that a long log takes no more memory than a short one.
@@ -253,7 +257,7 @@ func (a *Authority) advance() error {
 	}
 	for s := a.log.Summarize(a.key, a.period); s != nil; s = a.log.Summarize(a.key, a.period) {
 		a.summary = s
-		if err := errors.Join(a.log.StartFrom(s), a.admissions.retire()); err != nil {
+		if err := errors.Join(a.log.StartFrom(s), a.Stakes.admissions.retire()); err != nil {
 			return err
 		}
 	}
@@ -274,13 +278,13 @@ func (a *Authority) summarize() error {
 
 // saveStart first syncs the rows that the start relies on.
 func (a *Authority) saveStart() error {
-	left := a.admissions.departed
-	outcomes, err := a.deposits.endAt(a.summary.Len())
-	if err := errors.Join(err, a.admissions.retire(), left.file.Sync(), a.deposits.file.Sync(), a.movements.file.Sync(), a.shelf.index.file.Sync()); err != nil {
+	left := a.Stakes.admissions.departed
+	outcomes, err := a.Escrow.deposits.endAt(a.summary.Len())
+	if err := errors.Join(err, a.Stakes.admissions.retire(), left.file.Sync(), a.Escrow.deposits.file.Sync(), a.Escrow.movements.file.Sync(), a.shelf.index.file.Sync()); err != nil {
 		return a.fail(err)
 	}
 	var data bytes.Buffer
-	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds, a.admissions.floor}))
+	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds, a.Stakes.admissions.floor}))
 	must.Do(binary.Write(&data, binary.BigEndian, outcomes))
 	data.Write(a.summary.Record())
 	whole := binary.BigEndian.AppendUint32(data.Bytes(), crc32.Checksum(data.Bytes(), castagnoli))

@@ -37,7 +37,7 @@ func aged() (*anchortest.Chain, *anchor.Log, *anchor.Summary) {
 // backupOf returns a disk with the first entries of a log.
 func backupOf(c *anchortest.Chain, log *anchor.Log, count int) *disk.Memory {
 	dir := disk.NewMemory()
-	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).TakeBack(log.Entries(0, count)))
+	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).Direct().TakeBack(log.Entries(0, count)))
 	return dir
 }
 

@@ -84,7 +84,7 @@ func TestOpenAThiefOfTheKeyAddsEntriesInARollCall(t *testing.T) {
 		c := anchortest.New(4, 8, time.Hour)
 		held, _, whole := lived(c)
 		stolen := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, whole.Clone()))
-		must.Get(stolen.Register(chain.TimeOf(time.Now()), c.Registration(outsider, 10_000, 0)))
+		must.Get(stolen.Direct().Register(chain.TimeOf(time.Now()), c.Registration(outsider, 10_000, 0)))
 		r := startOn(t, c, whole, held)
 		for i := range 3 {
 			r.show(i)

@@ -29,9 +29,9 @@ func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
 func signOnAt(c *anchortest.Chain, dir disk.Dir, proofs int, now chain.Time) *anchor.Log {
 	a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
 	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), sha256.Sum256([]byte(rand.Text())))))
-	must.Get(a.Register(now, c.Registration(50, 1, 0)))
+	must.Get(a.Direct().Register(now, c.Registration(50, 1, 0)))
 	for range proofs {
-		must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
+		must.Do(a.Direct().Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
 	}
 	return a.Log()
 }
@@ -164,9 +164,9 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 func resetOn(c *anchortest.Chain, dir disk.Dir, joiner int, stake chain.Stake) *validator {
 	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
 	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), sha256.Sum256([]byte(rand.Text())))))
-	must.Get(a.Register(now, c.Registration(joiner, stake, 0)))
+	must.Get(a.Direct().Register(now, c.Registration(joiner, stake, 0)))
 	for a.Log().Required() < a.Log().Registrations() {
-		now = must.Get(a.Tick(now))
+		now = must.Get(a.Direct().Tick(now))
 	}
 	return &validator{number: joiner, log: a.Log()}
 }
@@ -234,9 +234,9 @@ func signOnWithOne(c *anchortest.Chain, dir disk.Dir) *anchor.Log {
 	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
 	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), chain.Hash{2})))
 	for i := 1; i < 4; i++ {
-		must.Do(a.Apply(must.Get(a.DraftRemoval(now, c.Key(i).Public()))))
+		must.Do(a.Apply(must.Get(a.Stakes.DraftRemoval(now, c.Key(i).Public()))))
 	}
-	must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Registrations(), 40)))
+	must.Do(a.Direct().Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Registrations(), 40)))
 	return a.Log()
 }
 

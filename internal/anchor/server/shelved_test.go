@@ -22,7 +22,7 @@ func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
 	slow.Test(t)
 	c, dir := anchortest.New(4, 4, time.Minute), disk.NewMemory()
 	entries := anchortest.NewLife(c, chain.TimeOf(time.Now())).Run(4 * time.Hour)
-	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).TakeBack(entries))
+	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).Direct().TakeBack(entries))
 	s := serve(t, c, dir)
 	if !reflect.DeepEqual(s.log.Entries(0, len(entries)), entries) {
 		t.Fatalf("it served %d entries, which are not the %d that it was given", s.log.Len(), len(entries))

@@ -53,10 +53,10 @@ func lived(c *anchortest.Chain) (log *anchor.Log, old, whole *disk.Memory) {
 	whole, now := disk.NewMemory(), chain.TimeOf(time.Now())
 	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, whole, now))
 	log = a.Log()
-	must.Do(a.Prove(now, c.Run(log, log.Checkpoint(), 0, 1)))
+	must.Do(a.Direct().Prove(now, c.Run(log, log.Checkpoint(), 0, 1)))
 	old = whole.Clone()
-	must.Get(a.Register(now, c.Registration(0, 100, 0)))
-	must.Do(a.Prove(now, c.Run(log, log.Checkpoint(), 1, 1)))
+	must.Get(a.Direct().Register(now, c.Registration(0, 100, 0)))
+	must.Do(a.Direct().Prove(now, c.Run(log, log.Checkpoint(), 1, 1)))
 	return log, old, whole
 }
 

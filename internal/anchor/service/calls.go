@@ -41,7 +41,7 @@ func (s *Service) Request(r authority.Request, done func(error)) {
 		for i := range taken {
 			all[i] = taken[i].Request
 		}
-		change := s.authority.DraftRequests(s.now(), all...)
+		change := s.authority.Requests.DraftFor(s.now(), all...)
 		return commandFor(change), last(func() {
 			if change != nil && change.OpensFork() {
 				s.log.Warn("posted a renewal: over a third of the stake says that records that it can't trust, or lost data, have stopped the chain", "fork", s.authority.Log().Fork())
@@ -60,7 +60,7 @@ func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
 			return nil, nil
 		}
 		seq := s.authority.Log().Registrations()
-		change, err := s.authority.DraftRemoval(s.now(), key)
+		change, err := s.authority.Stakes.DraftRemoval(s.now(), key)
 		if err != nil {
 			return s.onceFresh(refuse, func() { refuse(asRefusal(err)) })
 		}

@@ -18,7 +18,7 @@ import (
 func (s *Service) draftBeginning() *authority.Change {
 	for _, due := range slices.Backward(s.authority.Log().RulesDue(s.now())) {
 		if ids, err := s.beginningOf(due); err == nil {
-			return s.authority.DraftBeginning(s.now(), ids...)
+			return s.authority.Rules.DraftBeginning(s.now(), ids...)
 		}
 	}
 	return nil
@@ -27,12 +27,12 @@ func (s *Service) draftBeginning() *authority.Change {
 // draftRules returns any other step of a change of rules that the leader takes by itself, or nil. Rules tells callers what it waits for.
 func (s *Service) draftRules() *authority.Change {
 	a := s.authority
-	if change := a.DraftSeats(s.now()); change != nil {
+	if change := a.Stakes.DraftSeats(s.now()); change != nil {
 		return change
 	}
 	if open := a.Log().Proposal(); open != nil {
 		if approvals, err := s.quorumFor(open); err == nil {
-			return a.DraftEnactment(s.now(), approvals)
+			return a.Rules.DraftEnactment(s.now(), approvals)
 		}
 	}
 	return nil

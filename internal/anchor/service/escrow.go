@@ -69,7 +69,7 @@ func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error
 		if len(taken) == 0 {
 			return nil, nil
 		}
-		change, results := s.authority.DraftMovements(s.now(), all)
+		change, results := s.authority.Escrow.DraftMovements(s.now(), all)
 		if change == nil {
 			saw := s.authority.Log().Escrow().Supply()
 			return s.onceFresh(refuse, func() { s.awaitConfirmation(taken, results, saw) })
@@ -85,7 +85,7 @@ func (s *Service) mayInstruct(i authority.Instruction) error {
 	case i.IsDeposit():
 		return cmp.Or(s.mustTakeToken(), s.checkClock())
 	}
-	return cmp.Or(s.mustSign(), refusalBehind(s.authority.Pending()), s.checkClock())
+	return cmp.Or(s.mustSign(), refusalBehind(s.authority.Proofs.Pending()), s.checkClock())
 }
 
 // awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.
@@ -126,7 +126,7 @@ func (s *Service) draftConfirmation() *authority.Change {
 	if escrow := s.authority.Log().Escrow(); escrow.Confirmed == escrow.Supply().Movements {
 		return nil
 	}
-	return s.authority.DraftConfirmation(s.now(), s.savedByQuorum())
+	return s.authority.Escrow.DraftConfirmation(s.now(), s.savedByQuorum())
 }
 
 // Escrow returns the escrow's books. It must follow Fresh.
@@ -143,7 +143,7 @@ func (s *Service) Escrow() (api.Escrow, error) {
 		On: rules.Escrow && escrow.Settled > 0 && !s.isClosed(), Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
 		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, Floor: escrow.IDs.Floor,
 		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
-		Standstill: log.Standstill(), Closed: log.Closed(), PaidOut: s.authority.Payouts().Sum(),
+		Standstill: log.Standstill(), Closed: log.Closed(), PaidOut: s.authority.Escrow.Payouts().Sum(),
 	}, s.mustSign()
 }
 
@@ -159,7 +159,7 @@ func (s *Service) Movements(from, limit uint64) (api.Movements, error) {
 	case from > escrow.Confirmed:
 		return api.Movements{}, api.Refuse(api.CodeNotFound, "only %d movements are confirmed, numbered from 0", escrow.Confirmed)
 	case !held:
-		page, err := s.authority.OldMovements(from, min(limit, escrow.Confirmed-from))
+		page, err := s.authority.Escrow.OldMovements(from, min(limit, escrow.Confirmed-from))
 		if errors.Is(err, authority.ErrLost) {
 			return page, api.Refuse(api.CodeGone, "movement %d was in a gap of the log, so it is at most in /v1/log", from)
 		} else if err != nil {

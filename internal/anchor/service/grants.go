@@ -16,10 +16,10 @@ func (s *Service) Grant(g remote.Grant, done func(copied bool, err error)) {
 			refuse(err)
 			return nil, nil
 		}
-		if err := s.authority.CheckEligible(g.Key); err != nil {
+		if err := s.authority.Stakes.CheckEligible(g.Key); err != nil {
 			return s.onceFresh(refuse, func() { refuse(asRefusal(err)) })
 		}
-		if change := s.authority.DraftGrant(s.now(), g.Key, g.MaxStake); change != nil {
+		if change := s.authority.Stakes.DraftGrant(s.now(), g.Key, g.MaxStake); change != nil {
 			return commandFor(change), last(tell)
 		}
 		return s.onceFresh(refuse, tell)
@@ -27,7 +27,7 @@ func (s *Service) Grant(g remote.Grant, done func(copied bool, err error)) {
 }
 
 func (s *Service) grantOf(key chain.Key) remote.LoggedGrant {
-	g, found := s.authority.Grant(key)
+	g, found := s.authority.Stakes.Grant(key)
 	return remote.LoggedGrant{MaxStake: g.MaxStake, Copied: found && s.savedByQuorum() > g.Index}
 }
 
@@ -37,7 +37,7 @@ func (s *Service) checkGrants(f *filing) error {
 		return err
 	}
 	for _, r := range f.registrations {
-		if g, found := s.authority.Grant(r.Key); f.granted && found && r.Stake > g.MaxStake {
+		if g, found := s.authority.Stakes.Grant(r.Key); f.granted && found && r.Stake > g.MaxStake {
 			return api.Refuse(api.CodeUnauthorized, "this key's newest admission is for a stake of up to %d, not %d; ask the anchor's operator for another", g.MaxStake, r.Stake)
 		}
 	}

@@ -152,7 +152,7 @@ func (h *handing) takeNotice() (*command, step) {
 	if h.Notice == nil || h.state.Stage.Signs() || h.from.Len > h.Length() {
 		return nil, h.takeCommit
 	}
-	change, err := h.authority.DraftInherited(h.now(), h.Notice)
+	change, err := h.authority.Proofs.DraftInherited(h.now(), h.Notice)
 	if err != nil {
 		return h.refuse(err)
 	}
@@ -165,7 +165,7 @@ func (h *handing) takeCommit() (*command, step) {
 	if h.Commit == nil || h.state.Stage.Signs() || h.from.Len > h.Length() {
 		return nil, accept
 	}
-	change, err := h.authority.DraftCommit(h.now(), h.Commit, h.authority.Log().Checkpoint())
+	change, err := h.authority.Proofs.DraftCommit(h.now(), h.Commit, h.authority.Log().Checkpoint())
 	if err != nil {
 		return h.refuse(err)
 	}

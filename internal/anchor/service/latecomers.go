@@ -39,7 +39,7 @@ func (h *handing) latecomer() (l latecomer) {
 	proof, err := view.firstProof(kept, log.Len(), func(block *chain.Header) bool { return block.Height >= theirs.Height })
 	l.lacksFinal = err != nil || proof == nil || !h.keepsFinal(*proof.Proof, kept)
 	if l.lacksFinal && h.newestSet != nil && log.Awaits(theirs) && log.Opening(theirs.Fork).Index < kept {
-		l.lost = h.authority.NoticeFor(&h.Newest.Proof)
+		l.lost = h.authority.Proofs.NoticeFor(&h.Newest.Proof)
 	}
 	return l
 }
@@ -55,13 +55,13 @@ func (h *handing) draftOwed(l latecomer) *authority.Change {
 	switch {
 	case !h.turn.call.IsValidator(h.from.Reader):
 	case h.state.Stage.Signs() && l.lost != nil:
-		return h.authority.DraftFinalAgain(h.now(), l.lost, h.state.Stage == Alone && h.isOutvoted(l))
+		return h.authority.Proofs.DraftFinalAgain(h.now(), l.lost, h.state.Stage == Alone && h.isOutvoted(l))
 	case !h.state.Stage.Signs() && h.isOutvoted(l):
 		for _, notice := range []*anchor.Notice{h.Notice, l.lost} {
 			if notice == nil {
 				continue
 			}
-			if change, _ := h.authority.DraftInherited(h.now(), notice); change != nil { // one that rests on lost entries can't follow this log
+			if change, _ := h.authority.Proofs.DraftInherited(h.now(), notice); change != nil { // one that rests on lost entries can't follow this log
 				return change
 			}
 		}
@@ -84,7 +84,7 @@ func (h *handing) draftLateCommit(l latecomer) *authority.Change {
 	if l.lost != nil {
 		from = l.lost.Block
 	}
-	change, _ := h.authority.DraftCommit(h.now(), h.Commit, from) // with a bad one, its answer does not count
+	change, _ := h.authority.Proofs.DraftCommit(h.now(), h.Commit, from) // with a bad one, its answer does not count
 	return change
 }
 

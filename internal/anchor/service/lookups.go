@@ -29,8 +29,8 @@ func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
 	if err := s.mustSign(); err != nil {
 		return record, err
 	}
-	if record.Standing, err = s.authority.Standing(key); err == nil {
-		record.Known, err = s.authority.Knows(key)
+	if record.Standing, err = s.authority.Stakes.Standing(key); err == nil {
+		record.Known, err = s.authority.Stakes.Knows(key)
 	}
 	if err != nil {
 		return record, api.Refuse(api.CodeInternal, "%v", err)

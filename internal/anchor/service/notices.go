@@ -35,7 +35,7 @@ func (s *Service) Checker() (*anchor.Checker, error) {
 	if err := s.mustSign(); err != nil {
 		return nil, err
 	}
-	return s.authority.Checker(), nil
+	return s.authority.Proofs.Checker(), nil
 }
 
 // ProofRefusal is what a prover is told of an error of a Checker.
@@ -87,7 +87,7 @@ func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error
 	if s.faults().HoldProofs {
 		return ErrHeld
 	}
-	isNews, err := s.authority.AddProof(proof)
+	isNews, err := s.authority.Proofs.AddProof(proof)
 	if err != nil {
 		return ProofRefusal(err)
 	}
@@ -104,7 +104,7 @@ func (s *Service) signPlain() {
 	if !s.state.Stage.Signs() || (t.inFlight != nil && s.authority.EpochIsDue(now)) {
 		return
 	}
-	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.SignPlain(now) {
+	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.Proofs.SignPlain(now) {
 		t.nextNotice = s.clock.Steady().Add(noticesApart + min(max(s.untilNextNotice(), -noticesAhead*noticesApart), 0))
 	}
 	s.recountSavers()
@@ -125,19 +125,19 @@ func refusalBehind(p *authority.Pending) error {
 }
 
 func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
+	if p := s.authority.Proofs.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
 		return nil
 	}
-	return s.authority.DraftFinal(s.now(), s.state.Stage == Alone)
+	return s.authority.Proofs.DraftFinal(s.now(), s.state.Stage == Alone)
 }
 
 // recountSavers goes through the polls that wait, once there is a new notice. Their readers may hold a higher one.
 func (s *Service) recountSavers() {
 	t := s.turn
-	if p := s.authority.Pending(); t.noted.of != p {
+	if p := s.authority.Proofs.Pending(); t.noted.of != p {
 		t.noted = noted{of: p, since: s.clock.Steady()}
 		for key, poll := range t.readers.last {
-			s.authority.CountSaver(key, poll.saved)
+			s.authority.Proofs.CountSaver(key, poll.saved)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (s *Service) stalled() string {
 	if p == nil || s.clock.since(s.turn.noted.since) < notePatience || s.isHeld(p) {
 		return ""
 	}
-	saved, set := s.authority.NoticeSaved(p)
+	saved, set := s.authority.Proofs.NoticeSaved(p)
 	if set.IsQuorum(saved) && s.lacksWitnesses() {
 		return fmt.Sprintf("block %d is not final until more of the validators that voted before the rescue have saved that", p.Block.Height)
 	}

@@ -39,7 +39,7 @@ func (s *Service) PayOut(c authority.Claim, done func(api.PaidOut, error)) {
 		for i := range taken {
 			all[i] = taken[i].Claim
 		}
-		change, results := s.authority.DraftPayouts(s.now(), all)
+		change, results := s.authority.Escrow.DraftPayouts(s.now(), all)
 		tell := func() {
 			for i, c := range taken {
 				c.done(results[i].PaidOut, results[i].Err)
@@ -57,5 +57,5 @@ func (s *Service) Payouts(cursor string, limit uint64) (api.Payouts, error) {
 	if err := s.mustSign(); err != nil || !s.isClosed() {
 		return api.Payouts{}, cmp.Or[error](err, authority.ErrOpen)
 	}
-	return s.authority.Payouts().Page(s.authority.Log(), cursor, limit), nil
+	return s.authority.Escrow.Payouts().Page(s.authority.Log(), cursor, limit), nil
 }

@@ -39,7 +39,7 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 			return 0, nil, err
 		}
 	}
-	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.authority.Proofs.CountSaver(h.Reader, SavedBy(h))
 	s.noteAttendance(h)
 	return s.turn.readers.note(h), nil, nil
 }
@@ -54,7 +54,7 @@ func (s *Service) Acknowledge(h *remote.Holding) error {
 	if s.isOutranked(h) {
 		return errCalling
 	}
-	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.authority.Proofs.CountSaver(h.Reader, SavedBy(h))
 	s.noteAttendance(h)
 	return nil
 }

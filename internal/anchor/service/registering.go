@@ -45,7 +45,7 @@ func (s *Service) file(f *filing) {
 			refuse(err)
 			return nil, nil
 		}
-		change, rulings := s.authority.DraftRegistrations(s.now(), all)
+		change, rulings := s.authority.Stakes.DraftRegistrations(s.now(), all)
 		tell := func() { s.tellRulings(taken, rulings) }
 		if change == nil {
 			return s.onceFresh(refuse, tell)

@@ -34,7 +34,7 @@ func (s *Service) Rules() (api.Rules, error) {
 // ProposeRules opens a proposal for the operator.
 func (s *Service) ProposeRules(p remote.RuleProposal, done func(api.Rules, error)) {
 	s.changeRules(s.mustTakeToken, done, func() (*authority.Change, error) {
-		change, err := s.authority.DraftProposal(s.now(), p.Set, p.NoticeMS)
+		change, err := s.authority.Rules.DraftProposal(s.now(), p.Set, p.NoticeMS)
 		if inForce := s.authority.Log().Rules(); err == nil && must.Get(inForce.Overlay(p.Set)).AnchorKey != inForce.AnchorKey {
 			err = s.checkTokenStayed()
 		}
@@ -48,12 +48,12 @@ func (s *Service) ProposeRules(p remote.RuleProposal, done func(api.Rules, error
 
 // ApproveRules logs a validator's approval.
 func (s *Service) ApproveRules(a remote.RuleApproval, done func(api.Rules, error)) {
-	s.changeRules(s.mustSign, done, func() (*authority.Change, error) { return s.authority.DraftApproval(s.now(), a.ID, a.Approval) })
+	s.changeRules(s.mustSign, done, func() (*authority.Change, error) { return s.authority.Rules.DraftApproval(s.now(), a.ID, a.Approval) })
 }
 
 // WithdrawRules ends the open proposal for the operator.
 func (s *Service) WithdrawRules(id chain.Hash, done func(api.Rules, error)) {
-	s.changeRules(s.mustTakeToken, done, func() (*authority.Change, error) { return s.authority.DraftWithdrawal(s.now(), id) })
+	s.changeRules(s.mustTakeToken, done, func() (*authority.Change, error) { return s.authority.Rules.DraftWithdrawal(s.now(), id) })
 }
 
 func (s *Service) changeRules(allowed func() error, done func(api.Rules, error), draft func() (*authority.Change, error)) {

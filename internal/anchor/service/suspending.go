@@ -39,7 +39,7 @@ func (s *Service) draftSuspension() *authority.Change {
 	case step.Lists:
 		t.decided = time.Time{} // a rescue may follow
 		s.tellListing(step.List)
-		return a.DraftSuspensions(s.now(), step.List)
+		return a.Stakes.DraftSuspensions(s.now(), step.List)
 	case step.Rescues:
 		s.log.Warn("the chain stands still for want of a quorum, so the anchor resets it", "suspended", len(a.Log().Suspended()))
 		return a.Draft(s.now(), anchor.Rescue())

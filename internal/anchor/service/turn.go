@@ -95,7 +95,7 @@ func (s *Service) endTurn() {
 	if s.turn = nil; t == nil {
 		return
 	}
-	s.authority.ForgetProofs()
+	s.authority.Proofs.ForgetProofs()
 	for _, task := range append(t.tasks, t.inFlight) {
 		if task != nil && task.step != nil {
 			task.abandon(ErrNotLeading)
@@ -164,7 +164,7 @@ func (s *Service) propose(c *command, of *task) {
 func (s *Service) landed(c *command) {
 	t, told := s.turn, c.Change.Announced
 	// Such a commit may have stood for lower notices, which must now come back.
-	droppedCommit := told != nil && told.Unnoticed && !s.authority.HasUnnoticed() && s.authority.Log().Awaits(told.Block)
+	droppedCommit := told != nil && told.Unnoticed && !s.authority.Proofs.HasUnnoticed() && s.authority.Log().Awaits(told.Block)
 	switch {
 	case c.Stage == Calling || c.Change.Drops || droppedCommit:
 		t.call = s.newCall()

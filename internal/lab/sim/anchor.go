@@ -44,7 +44,7 @@ func (w *world) startAnchor() {
 	authority, err := authority.Load(w.genesis, a.key, w.verifier(), a.disk)
 	w.must(err)
 	authority.StartOn(w.plan.protocol)
-	_, err = authority.Tick(w.now)
+	_, err = authority.Direct().Tick(w.now)
 	w.must(err)
 	a.authority = authority
 	authority.SetPeriod(cmp.Or(w.plan.summaries, anchor.DefaultPeriod))
@@ -66,7 +66,7 @@ func (w *world) tickAnchor(current *authority.Authority) {
 	}
 	var next chain.Time
 	err := w.callAnchor(func(a *authority.Authority) (err error) {
-		next, err = a.Tick(w.now)
+		next, err = a.Direct().Tick(w.now)
 		return err
 	})
 	if !errors.Is(err, errAnchorUnreachable) {
@@ -84,7 +84,7 @@ func (w *world) callAnchor(call func(*authority.Authority) error) error {
 	}
 	err := call(a.authority)
 	if err == nil {
-		err = a.authority.Confirm(w.now, false)
+		err = a.authority.Direct().Confirm(w.now, false)
 	}
 	if a.fuse != nil && a.fuse.blown {
 		// It restarts at once, so that no registration turns up after the fault budget was judged without it.
@@ -112,9 +112,9 @@ func (w *world) prove(run []chain.Certificate, custodians ...anchor.Custodian) e
 		w.model.sawHeader(run[i].Header)
 	}
 	err := w.callAnchor(func(a *authority.Authority) error {
-		proof, err := a.Checker().Check(run, custodians...)
+		proof, err := a.Proofs.Checker().Check(run, custodians...)
 		if err == nil {
-			err = a.Take(w.now, proof)
+			err = a.Direct().Take(w.now, proof)
 		}
 		return err
 	})
@@ -143,7 +143,7 @@ func (p *process) Request(r anchor.Request) {
 	}
 	w.after(w.delay(), func() {
 		if !p.cutFromAnchor && (r.Need != anchor.NeedFork || !w.anchor.renewsNothing) {
-			_ = w.callAnchor(func(a *authority.Authority) error { return a.Consider(w.now, checked) }) // the node asks again
+			_ = w.callAnchor(func(a *authority.Authority) error { return a.Direct().Consider(w.now, checked) }) // the node asks again
 		}
 	})
 }

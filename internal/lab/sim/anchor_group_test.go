@@ -54,7 +54,7 @@ func TestFinalityPausesUnderThreeSecondsForAFaultOfTheLeader(t *testing.T) {
 			playWithGroup(t, 3, 3, nil, func(w *world, g *anchorGroup) {
 				g.backUpSome()
 				w.finalizeBlock()
-				w.within(commitLimit, "a notice is out", func() bool { return g.leader().life.Authority().Pending() != nil })
+				w.within(commitLimit, "a notice is out", func() bool { return g.leader().life.Authority().Proofs.Pending() != nil })
 				w.untilHealed(harm(g.leader()))
 				was := w.model.checkpoint()
 				w.within(3*time.Second, "the noticed block becomes final", func() bool { return w.model.checkpoint() != was })
@@ -91,7 +91,7 @@ func TestNoChangeOfLeaderUndoesADeadline(t *testing.T) {
 		w.within(2*w.plan.epoch, "its epoch comes", func() bool { return w.model.epoch == due })
 		w.runFor(w.plan.epoch - 2*time.Second)
 		leader := g.leader()
-		w.expect(leader.life.Authority().Pending() != nil, "no notice is out")
+		w.expect(leader.life.Authority().Proofs.Pending() != nil, "no notice is out")
 		leader.kill()
 		w.untilHealed(leader.start)
 		w.runFor(3 * time.Second)
@@ -226,10 +226,10 @@ func (w *world) signSecondHistory(dir disk.Dir) (chain.Key, *anchor.Log) {
 	w.must(a.Apply(a.DraftStart(w.now, token, w.dice.hash())))
 	key, r := w.newKey(), chain.Registration{Stake: 100 * usualStake, Address: peerAddress}
 	r.Sign(w.chainID, key)
-	_, err = a.Register(w.now, r)
+	_, err = a.Direct().Register(w.now, r)
 	w.must(err)
 	for range 40 {
-		_, err = a.Tick(a.Log().Epoch().Ends)
+		_, err = a.Direct().Tick(a.Log().Epoch().Ends)
 		w.must(err)
 	}
 	w.expect(a.Log().Fork() == 1, "the second history has no reset")
@@ -371,7 +371,7 @@ func TestRestoresThatLoseEntriesKeepEveryFinalBlock(t *testing.T) {
 		playWithGroup(t, 6, anchors, func(p *plan) { p.maxLag, p.relay = time.Second, false }, func(w *world, g *anchorGroup) {
 			for range 4 {
 				if g.backUpSome(); w.dice.chance(0.5) { // then only the notice may be left to hand back
-					w.within(commitLimit, "a notice is out", func() bool { return g.leader().life.Authority().Pending() != nil })
+					w.within(commitLimit, "a notice is out", func() bool { return g.leader().life.Authority().Proofs.Pending() != nil })
 					g.each(func(m *anchorMember) { m.backup = new(m.disks.clone()) })
 				}
 				restart := loseEveryDisk(w)

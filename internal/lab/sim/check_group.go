@@ -89,13 +89,13 @@ func (c *groupChecks) watch(m *anchorMember) {
 	if fresh := log.Entries(w.model.entries, math.MaxInt); len(fresh) > 0 {
 		for i := range fresh {
 			c.checkTimes(w, &fresh[i])
-			_, err := w.anchor.authority.TakeBack(fresh[i : i+1])
+			_, err := w.anchor.authority.Direct().TakeBack(fresh[i : i+1])
 			w.must(err)
 		}
 		w.model.readLog(w.anchor.authority.Log())
 	}
 	kept := log.Checkpoint()
-	if p := a.Pending(); p != nil && view.Leads && p.Inherited {
+	if p := a.Proofs.Pending(); p != nil && view.Leads && p.Inherited {
 		kept = p.Block
 	}
 	if final := w.model.checkpoint(); view.Leads && view.Stage.Signs() && log.Len() == w.model.entries && kept.Height < final.Height {
@@ -162,7 +162,7 @@ func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
 // checkNotices holds a leader to the rule that lets a roll call know whom to ask: a notice that changes the set is agreed, and none follows it.
 func (c *groupChecks) checkNotices(m *anchorMember) {
 	w, a := m.g.w, m.life.Authority()
-	notices := a.Notices()
+	notices := a.Proofs.Notices()
 	for i, p := range notices {
 		if w.model.decide(p.Block); p.Block.Cursor == a.Log().Required() && !p.Inherited {
 			continue

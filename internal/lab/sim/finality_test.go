@@ -88,7 +88,7 @@ func TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock(t *testing.T) {
 				g.backUpSome()
 				w.nudgeStake()
 				w.runFor(w.dice.span(time.Second, 4*time.Second))
-				w.within(commitLimit, "several notices are out", func() bool { return len(g.leader().life.Authority().Notices()) > 1 })
+				w.within(commitLimit, "several notices are out", func() bool { return len(g.leader().life.Authority().Proofs.Notices()) > 1 })
 				restart := loseEveryDisk(w)
 				w.runFor(4 * time.Second)
 				restart()

@@ -197,7 +197,7 @@ func TestNodeSignsNothingOnTheWordOfAnAnchorWithAnotherHistory(t *testing.T) {
 				second, err := authority.Open(w.genesis, w.anchor.key, w.verifier(), backup, w.now)
 				w.must(err)
 				for i := range ticks {
-					_, err = second.Tick(w.now.Add(time.Duration(i) * w.plan.epoch))
+					_, err = second.Direct().Tick(w.now.Add(time.Duration(i) * w.plan.epoch))
 					w.must(err)
 				}
 				n.kill()

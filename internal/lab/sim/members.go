@@ -97,7 +97,7 @@ func (w *world) post(key chain.Signer, stake chain.Stake) (posted bool) {
 		return len(w.members.sets) > before
 	}
 	_ = w.callAnchor(func(a *authority.Authority) error { // only the log can tell whether a crash lost it
-		_, err := a.Register(w.now, r)
+		_, err := a.Direct().Register(w.now, r)
 		return err
 	})
 	return len(w.members.sets) > before

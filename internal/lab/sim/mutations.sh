@@ -161,7 +161,7 @@ mutate internal/anchor/authority/commits.go 'return c.authority.CountsCommits() 
 directed TestRestoresAtTenBlocksASecondKeepEveryFinalBlock 'anchored blocks stay'
 
 # Without the withdrawal of a late notice.
-mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
+mutate internal/anchor/authority/epochs.go 'return now.Add(d.timing.overrun)' 'return false && now.Add(d.timing.overrun)'
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
 # Without the wait for a quorum to save a change of rules.
@@ -173,7 +173,7 @@ mutate internal/anchor/authority/epochs.go '(now).Add(a.log.NextEpochLength())' 
 random 'no deadline moves earlier' -rules
 
 # Without the group's agreement on a notice that changes the set.
-mutate internal/anchor/authority/pending.go 'block == nil || block.Cursor != a.log.Required() || a.announced != nil ||' 'block == nil ||'
+mutate internal/anchor/authority/pending.go 'block == nil || block.Cursor != ps.log.Required() || ps.announced != nil ||' 'block == nil ||'
 directed TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock 'what the anchor acknowledged stays'
 
 # Without the check that a batch's change of rules was enacted.

@@ -38,7 +38,7 @@ func (p *process) Acknowledge(held remote.Holding) {
 		w.after(w.delay(), func() {
 			if !p.cutFromAnchor && p.staleAnchor == nil {
 				// A restarted anchor has forgotten the proof, which is then sent again.
-				_ = w.callAnchor(func(a *authority.Authority) error { a.CountSaver(p.id, service.SavedBy(&held)); return nil })
+				_ = w.callAnchor(func(a *authority.Authority) error { a.Proofs.CountSaver(p.id, service.SavedBy(&held)); return nil })
 			}
 		})
 	}
@@ -56,7 +56,7 @@ func (a *adversary) deniesNotice(p *process) bool {
 
 // newestNotice returns the highest that is out, or nil.
 func newestNotice(a *authority.Authority) *authority.Pending {
-	if notices := a.Notices(); len(notices) > 0 {
+	if notices := a.Proofs.Notices(); len(notices) > 0 {
 		return notices[len(notices)-1]
 	}
 	return nil

@@ -214,7 +214,7 @@ func TestAnchoringAHaltedChainPutsOffNoRenewal(t *testing.T) {
 				if w.commitBlocks(1); fork > 0 {
 					w.resetNow()
 				}
-				w.within(commitLimit, "a block is proved", func() bool { return w.anchor.authority.Pending() != nil })
+				w.within(commitLimit, "a block is proved", func() bool { return w.anchor.authority.Proofs.Pending() != nil })
 				each(w.nodes, (*node).cutPower)
 				each(w.nodes, (*node).start)
 				began := w.now

@@ -50,7 +50,7 @@ func TestAFollowerIsReadyBeforeAndAfterTheRemovalOfALostKey(t *testing.T) {
 
 func (w *world) remove(key chain.Key) {
 	w.must(w.callAnchor(func(a *authority.Authority) error {
-		_, err := a.Remove(w.now, key)
+		_, err := a.Direct().Remove(w.now, key)
 		return err
 	}))
 }

@@ -20,10 +20,10 @@ const epoch = time.Minute
 func anchorAfter(c *anchortest.Chain, stake chain.Stake, epochs int) *authority.Authority {
 	now := chain.Time(1000)
 	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, disk.NewMemory(), now))
-	must.Get(a.Register(now, c.Registration(0, stake, 0)))
+	must.Get(a.Direct().Register(now, c.Registration(0, stake, 0)))
 	for range epochs {
 		now = now.Add(epoch)
-		must.Get(a.Tick(now))
+		must.Get(a.Direct().Tick(now))
 	}
 	return a
 }

@@ -30,18 +30,18 @@ func TestAStartsEntryProvesTheLogFreshOnlyOnTheFootingOfTheDisk(t *testing.T) {
 		must.Get(log.Extend(keys.Verifier{}, a.Log().Entries(0, 100)))
 		f, now, listed := NewFreshness(log, keys.Verifier{}, chain.Hash{1}), log.Time(), name
 		if test.registered {
-			must.Get(a.Register(now, c.Registration(1, 9, 0)))
+			must.Get(a.Direct().Register(now, c.Registration(1, 9, 0)))
 			read(log, f, a)
 		}
 		f.AwaitStart(c.Key(0).Public(), name)
 		for test.forked && a.Log().Fork() == 0 {
 			now = now.Add(epoch)
-			must.Get(a.Tick(now))
+			must.Get(a.Direct().Tick(now))
 		}
 		if test.another {
 			listed = chain.Hash{8}
 		}
-		must.Pass(t, a.Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, anchortest.Request(log, anchor.NeedStart, c.Key(0), listed, 0)))))
+		must.Pass(t, a.Direct().Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, anchortest.Request(log, anchor.NeedStart, c.Key(0), listed, 0)))))
 		read(log, f, a)
 		if f.ReadStart(now.Add(test.clockAhead)); log.ListedRecord(c.Key(0).Public()) != listed || f.Fresh() != test.want || f.NewFork() {
 			t.Errorf("%s: fresh %t, on a new fork %t", title, f.Fresh(), f.NewFork())

@@ -209,7 +209,7 @@ func (c *Chain) Carry(n int) {
 func (c *Chain) Finalize(height chain.Height) {
 	for run := range slices.Chunk(c.Blocks[c.Final+1:height+1], anchor.MaxProof) {
 		custody := anchor.SignCustody(c.ChainID, c.Validator, run[len(run)-1].Header)
-		must.Do(c.Anchor.Prove(c.anchorNow, run, anchor.Custodian{Key: c.Validator.Public(), Custody: custody}))
+		must.Do(c.Anchor.Direct().Prove(c.anchorNow, run, anchor.Custodian{Key: c.Validator.Public(), Custody: custody}))
 	}
 	block := c.Blocks[height].Header
 	must.Do(c.Store.Finalize(block))
@@ -222,11 +222,11 @@ func (c *Chain) Reset() {
 	log := c.Anchor.Log()
 	registration := chain.Registration{Stake: chain.Stake(2 + log.Registrations()), Nonce: log.Registrations()}
 	registration.Sign(c.ChainID, c.Validator)
-	must.Get(c.Anchor.Register(c.anchorNow, registration))
+	must.Get(c.Anchor.Direct().Register(c.anchorNow, registration))
 	old := log.Fork()
 	for log.Fork() == old {
 		c.anchorNow = log.Epoch().Ends
-		must.Get(c.Anchor.Tick(c.anchorNow))
+		must.Get(c.Anchor.Direct().Tick(c.anchorNow))
 	}
 	checkpoint := log.Checkpoint()
 	c.Orphans = append(c.Batches(checkpoint.Tip, c.Head().Tip), c.Orphans...)
