@@ -19,7 +19,7 @@ type registry struct{ *server }
 // Revoked goes by whatever log the member has, since nodes need their keys to bring a restored anchor the rest.
 func (r registry) Revoked(ctx context.Context) (marks []chain.Hash, err error) {
 	err = r.with(ctx, func(s *service.Service) error {
-		marks = s.RevokedAPIKeys()
+		marks = s.Desk().RevokedAPIKeys()
 		return nil
 	})
 	return marks, err
@@ -33,7 +33,7 @@ func (r registry) Revoke(ctx context.Context, mark chain.Hash) error {
 		if err != nil {
 			return err
 		}
-		return r.run(ctx, func(s *service.Service, done func(error)) { s.Request(checked, done) })
+		return r.run(ctx, func(s *service.Service, done func(error)) { s.Desk().Request(checked, done) })
 	}
 	body, err := json.Marshal(request)
 	if err != nil {

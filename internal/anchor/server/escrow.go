@@ -25,7 +25,7 @@ const (
 )
 
 func (s *server) getEscrow(r *http.Request) (any, error) {
-	return lookUp(r.Context(), s.shared, (*service.Service).Escrow)
+	return lookUp(r.Context(), s.shared, (*service.Desk).Escrow)
 }
 
 func (s *server) getMovements(r *http.Request) (any, error) {
@@ -34,7 +34,7 @@ func (s *server) getMovements(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	return lookUp(r.Context(), s.shared, func(s *service.Service) (api.Movements, error) { return s.Movements(from, limit) })
+	return lookUp(r.Context(), s.shared, func(d *service.Desk) (api.Movements, error) { return d.Movements(from, limit) })
 }
 
 func (s *server) postDeposit(r *http.Request) (any, error) {
@@ -102,7 +102,7 @@ func (s *server) postWithdrawal(r *http.Request) (any, error) {
 }
 
 func (s *server) instruct(r *http.Request, i authority.Instruction) (api.Claimed, error) {
-	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Claimed, error)) { s.Instruct(i, done) })
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Claimed, error)) { s.Desk().Instruct(i, done) })
 }
 
 func escrowGauges(log *anchor.Log, now chain.Time, gauge func(name, help string, value float64)) {

@@ -70,5 +70,5 @@ func (s *server) postRequest(r *http.Request) (any, error) {
 	if s.checks.Leave(); err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
-	return struct{}{}, s.run(r.Context(), func(s *service.Service, done func(error)) { s.Request(checked, done) })
+	return struct{}{}, s.run(r.Context(), func(s *service.Service, done func(error)) { s.Desk().Request(checked, done) })
 }

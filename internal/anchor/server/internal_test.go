@@ -64,7 +64,7 @@ func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
 }
 
 func (s *server) setFaults(faults *remote.Faults) error {
-	return s.run(context.Background(), func(s *service.Service, done func(error)) { s.SetFaults(faults, done) })
+	return s.run(context.Background(), func(s *service.Service, done func(error)) { s.Desk().SetFaults(faults, done) })
 }
 
 func (s *server) prove(ctx context.Context, run []chain.Certificate) (remote.Checkpoint, error) {

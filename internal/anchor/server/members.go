@@ -51,7 +51,7 @@ func (s *server) changeMembers(r *http.Request, change func(context.Context, rem
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
 	// Only a log that has passed its roll call can say that the token is still good.
-	if _, err := lookUp(r.Context(), s.shared, (*service.Service).Candidates); err != nil {
+	if _, err := lookUp(r.Context(), s.shared, (*service.Desk).Candidates); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), changePatience)

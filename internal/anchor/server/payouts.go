@@ -18,7 +18,7 @@ func (s *server) getPayouts(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	return lookUp(r.Context(), s.shared, func(s *service.Service) (api.Payouts, error) { return s.Payouts(r.URL.Query().Get("after"), limit) })
+	return lookUp(r.Context(), s.shared, func(d *service.Desk) (api.Payouts, error) { return d.Payouts(r.URL.Query().Get("after"), limit) })
 }
 
 // postPayout takes a body as large as a page of the log, since a claim has all of an account's holds.
@@ -38,5 +38,5 @@ func (s *server) postPayout(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return call(r.Context(), s.shared, func(s *service.Service, done func(api.PaidOut, error)) { s.PayOut(checked, done) })
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.PaidOut, error)) { s.Desk().PayOut(checked, done) })
 }

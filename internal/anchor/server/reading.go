@@ -171,7 +171,7 @@ func (s *server) check(r *http.Request, read *service.Read) (anchor.Prefix, erro
 	if !service.IsDenial(err) {
 		return held, err
 	}
-	fresh, err := lookUp(r.Context(), s.shared, func(s *service.Service) (*service.View, error) {
+	fresh, err := lookUp(r.Context(), s.shared, func(s *service.Desk) (*service.View, error) {
 		if read.ByNode && read.Len > s.Length() {
 			s.HearOffer(&read.Holding)
 		}

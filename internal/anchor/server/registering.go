@@ -55,11 +55,11 @@ func (s *server) postRegistrations(r *http.Request, grant *remote.Grant) (any, e
 }
 
 func (s *server) register(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
-	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Register(registrations, done) })
+	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Desk().Register(registrations, done) })
 }
 
 func (s *server) registerGranted(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
-	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.RegisterGranted(registrations, done) })
+	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Desk().RegisterGranted(registrations, done) })
 }
 
 func (s *server) getRegistration(r *http.Request) (any, error) {
@@ -68,7 +68,7 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	record, err := lookUp(r.Context(), s.shared, func(s *service.Service) (*remote.Record, error) { return s.Registration(seq) })
+	record, err := lookUp(r.Context(), s.shared, func(d *service.Desk) (*remote.Record, error) { return d.Registration(seq) })
 	if record == nil && err == nil {
 		return s.seenBy(r, s.latest.Load()).OldRegistration(seq)
 	}
@@ -82,5 +82,5 @@ func (s *server) getKey(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	return lookUp(r.Context(), s.shared, func(s *service.Service) (remote.KeyRecord, error) { return s.Key(key) })
+	return lookUp(r.Context(), s.shared, func(d *service.Desk) (remote.KeyRecord, error) { return d.Key(key) })
 }

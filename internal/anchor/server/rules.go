@@ -15,7 +15,7 @@ import (
 )
 
 func (s *server) getRules(r *http.Request) (any, error) {
-	return lookUp(r.Context(), s.shared, (*service.Service).Rules)
+	return lookUp(r.Context(), s.shared, (*service.Desk).Rules)
 }
 
 func (s *server) postRuleProposal(r *http.Request) (any, error) {
@@ -28,7 +28,7 @@ func (s *server) postRuleProposal(r *http.Request) (any, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "fee_account: %v", err)
 		}
 	}
-	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.ProposeRules(proposal, done) })
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.Desk().ProposeRules(proposal, done) })
 }
 
 func (s *server) postRuleApproval(r *http.Request) (any, error) {
@@ -44,7 +44,7 @@ func (s *server) postRuleApproval(r *http.Request) (any, error) {
 	if s.checks.Leave(); !signed {
 		return nil, api.Refuse(api.CodeBadRequest, "the approval is not signed by its key for that change")
 	}
-	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.ApproveRules(approval, done) })
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.Desk().ApproveRules(approval, done) })
 }
 
 func (s *server) postRuleWithdrawal(r *http.Request) (any, error) {
@@ -52,7 +52,7 @@ func (s *server) postRuleWithdrawal(r *http.Request) (any, error) {
 	if err := readJSON(r, maxRequestBytes, "withdrawal", &withdrawal); err != nil {
 		return nil, err
 	}
-	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.WithdrawRules(withdrawal.ID, done) })
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.Desk().WithdrawRules(withdrawal.ID, done) })
 }
 
 func ruleGauges(log *anchor.Log, gauge func(name, help string, value float64)) {

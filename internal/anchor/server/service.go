@@ -139,13 +139,13 @@ func (sh *shared) fresh(ctx context.Context) (*view, error) {
 }
 
 // lookUp reads the service at such a moment.
-func lookUp[T any](ctx context.Context, sh *shared, read func(*service.Service) (T, error)) (T, error) {
+func lookUp[T any](ctx context.Context, sh *shared, read func(*service.Desk) (T, error)) (T, error) {
 	return call(ctx, sh, func(s *service.Service, done func(T, error)) {
 		s.Fresh(func(err error) {
 			if err != nil {
 				done(*new(T), err)
 			} else {
-				done(read(s))
+				done(read(s.Desk()))
 			}
 		})
 	})
@@ -161,7 +161,7 @@ func (s *server) keepTime(ctx context.Context) {
 		if s.with(ctx, func(service *service.Service) error {
 			rest = service.Tick()
 			recount.Do(func() {
-				s.builds.Store(service.Builds())
+				s.builds.Store(service.Desk().Builds())
 				s.distances.review(service.Signers())
 			})
 			return nil

@@ -17,24 +17,24 @@ type word struct {
 }
 
 // isAlone reports that the operator's word stands in for the validators'. A closed log needs neither, since nothing can change its sums.
-func (s *Service) isAlone() bool {
-	return s.state.Stage == Alone || (!s.state.Stage.Signs() && (s.isClosed() || s.isToldAlone()))
+func (m *member) isAlone() bool {
+	return m.state.Stage == Alone || (!m.state.Stage.Signs() && (m.isClosed() || m.isToldAlone()))
 }
 
 // isToldAlone takes that word from any member, since the operator can't know which will lead.
 // It counts only if this log has all that the operator vouched for.
-func (s *Service) isToldAlone() bool {
-	holds := s.authority.IsKnownToHold
-	return holds(s.word.on) || s.membersThat(func(m group.MemberStatus) bool { return m.Role != group.Leader && holds(m.AloneOn) }) != ""
+func (m *member) isToldAlone() bool {
+	holds := m.authority.IsKnownToHold
+	return holds(m.word.on) || m.membersThat(func(other group.MemberStatus) bool { return other.Role != group.Leader && holds(other.AloneOn) }) != ""
 }
 
 // spendWord ignores a state that was only just restored, which may be an earlier group's.
-func (s *Service) spendWord() {
-	signs, checkpoint := s.state.Stage.Signs(), s.authority.Log().Checkpoint().Height
-	switch w := &s.word; {
+func (m *member) spendWord() {
+	signs, checkpoint := m.state.Stage.Signs(), m.authority.Log().Checkpoint().Height
+	switch w := &m.word; {
 	case w.signing && (!signs || checkpoint != w.checkpoint):
 		*w = word{}
-	case w.on != anchor.Prefix{} && signs && (s.turn != nil || s.clock.since(s.restored) > CallPatience):
+	case w.on != anchor.Prefix{} && signs && (m.turn != nil || m.clock.since(m.restored) > CallPatience):
 		w.signing, w.checkpoint = true, checkpoint
 	}
 }

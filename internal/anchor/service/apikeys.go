@@ -6,8 +6,8 @@ import (
 )
 
 // RevokedAPIKeys returns the marks of those that any member has revoked.
-func (s *Service) RevokedAPIKeys() []chain.Hash {
-	return s.authority.Log().RevokedAPIKeys(s.cfg.Genesis.Anchor)
+func (d *Desk) RevokedAPIKeys() []chain.Hash {
+	return d.authority.Log().RevokedAPIKeys(d.cfg.Genesis.Anchor)
 }
 
 // RequestRevocation returns this member's request to log one more.

@@ -22,13 +22,13 @@ func (c *readers) buildOf(key chain.Key) release.Build {
 }
 
 // Builds says what the validators run, the largest stake first. Only the leader knows.
-func (s *Service) Builds() (builds []api.Build) {
-	if s.turn == nil {
+func (d *Desk) Builds() (builds []api.Build) {
+	if d.turn == nil {
 		return nil
 	}
 	places := map[release.Build]int{}
-	for _, v := range s.Signers().Voters() {
-		build := s.turn.readers.buildOf(v.Key)
+	for _, v := range d.Signers().Voters() {
+		build := d.turn.readers.buildOf(v.Key)
 		i, listed := places[build]
 		if !listed {
 			i, places[build] = len(builds), len(builds)
@@ -46,30 +46,30 @@ func (c *readers) speaks(key chain.Key, version release.Protocol) bool {
 }
 
 // membersThat names those in touch that pass a test. One that is absent holds nothing up, and says what it lacks when it returns.
-func (s *Service) membersThat(test func(group.MemberStatus) bool) string {
-	if s.cfg.Members == nil {
+func (m *member) membersThat(test func(group.MemberStatus) bool) string {
+	if m.cfg.Members == nil {
 		return ""
 	}
 	var names []string
-	for _, m := range s.cfg.Members() {
-		if m.Role != group.Absent && test(m) {
-			names = append(names, m.Name)
+	for _, other := range m.cfg.Members() {
+		if other.Role != group.Absent && test(other) {
+			names = append(names, other.Name)
 		}
 	}
 	return strings.Join(names, ", ")
 }
 
 // checkProtocol says why a version can't be switched on yet, which stops every build that lacks it.
-func (s *Service) checkProtocol(version release.Protocol) error {
-	log := s.authority.Log()
+func (m *member) checkProtocol(version release.Protocol) error {
+	log := m.authority.Log()
 	if log.Allows(version) {
 		return nil
 	}
-	if behind := s.membersThat(func(m group.MemberStatus) bool { return m.Build.Protocol < version }); behind != "" || release.Newest() < version {
+	if behind := m.membersThat(func(other group.MemberStatus) bool { return other.Build.Protocol < version }); behind != "" || release.Newest() < version {
 		return fmt.Errorf("protocol %d needs a later release at %s", version, cmp.Or(behind, "the anchor"))
 	}
-	for _, set := range []*chain.Set{s.Signers(), log.SetAt(log.RequiredNext()), log.SetAt(log.Registrations())} {
-		if stake := set.StakeOf(func(key chain.Key) bool { return s.turn.readers.speaks(key, version) }); !set.IsQuorum(stake) {
+	for _, set := range []*chain.Set{m.Signers(), log.SetAt(log.RequiredNext()), log.SetAt(log.Registrations())} {
+		if stake := set.StakeOf(func(key chain.Key) bool { return m.turn.readers.speaks(key, version) }); !set.IsQuorum(stake) {
 			return fmt.Errorf("only a stake of %d in %d, of the present set or a coming one, is up with a release that speaks protocol %d", stake, set.Total(), version)
 		}
 	}

@@ -11,6 +11,12 @@ import (
 	"harbor.example/kestrel/internal/base/reclog"
 )
 
+// A Desk takes the calls of operators, wallets and nodes that ask for an entry, or for what the log says. It queues each as a task of the turn.
+type Desk struct{ *Service }
+
+// Desk returns those calls.
+func (s *Service) Desk() *Desk { return &Desk{s} }
+
 // A request is a node's, and waits for the next command.
 type request struct {
 	authority.Request
@@ -19,21 +25,21 @@ type request struct {
 
 // Request acts on a node's request, which has no answer but what the log then shows. Those that come while a command
 // is in flight share the next, as when all the validators start at once.
-func (s *Service) Request(r authority.Request, done func(error)) {
-	if err := s.mustSign(); err != nil {
+func (d *Desk) Request(r authority.Request, done func(error)) {
+	if err := d.mustSign(); err != nil {
 		done(err)
 		return
 	}
-	s.turn.requests = append(s.turn.requests, request{r, done})
+	d.turn.requests = append(d.turn.requests, request{r, done})
 	var taken []request
 	tell := func(err error) {
 		for _, r := range taken {
 			r.done(err)
 		}
 	}
-	s.submit(tell, func() (*command, step) {
-		taken, s.turn.requests = s.turn.requests, nil
-		if err := s.mustSign(); err != nil {
+	d.submit(tell, func() (*command, step) {
+		taken, d.turn.requests = d.turn.requests, nil
+		if err := d.mustSign(); err != nil {
 			tell(err)
 			return nil, nil
 		}
@@ -41,10 +47,10 @@ func (s *Service) Request(r authority.Request, done func(error)) {
 		for i := range taken {
 			all[i] = taken[i].Request
 		}
-		change := s.authority.Requests.DraftFor(s.now(), all...)
+		change := d.authority.Requests.DraftFor(d.now(), all...)
 		return commandFor(change), last(func() {
 			if change != nil && change.OpensFork() {
-				s.log.Warn("posted a renewal: over a third of the stake says that records that it can't trust, or lost data, have stopped the chain", "fork", s.authority.Log().Fork())
+				d.log.Warn("posted a renewal: over a third of the stake says that records that it can't trust, or lost data, have stopped the chain", "fork", d.authority.Log().Fork())
 			}
 			tell(nil)
 		})
@@ -52,34 +58,34 @@ func (s *Service) Request(r authority.Request, done func(error)) {
 }
 
 // Remove takes a key's stake, and bars it for good.
-func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
+func (d *Desk) Remove(key chain.Key, done func(remote.Posted, error)) {
 	refuse := func(err error) { done(remote.Posted{}, err) }
-	s.submit(refuse, func() (*command, step) {
-		if err := s.mustTakeToken(); err != nil {
+	d.submit(refuse, func() (*command, step) {
+		if err := d.mustTakeToken(); err != nil {
 			refuse(err)
 			return nil, nil
 		}
-		seq := s.authority.Log().Registrations()
-		change, err := s.authority.Stakes.DraftRemoval(s.now(), key)
+		seq := d.authority.Log().Registrations()
+		change, err := d.authority.Stakes.DraftRemoval(d.now(), key)
 		if err != nil {
-			return s.onceFresh(refuse, func() { refuse(asRefusal(err)) })
+			return d.onceFresh(refuse, func() { refuse(asRefusal(err)) })
 		}
 		return commandFor(change), last(func() {
-			s.log.Warn("the operator removed a key", "key", key, "registration", seq)
-			done(place(s.authority.Log(), seq), nil)
+			d.log.Warn("the operator removed a key", "key", key, "registration", seq)
+			done(place(d.authority.Log(), seq), nil)
 		})
 	})
 }
 
 // SetFaults replaces the simulated faults. A new group keeps only the lags.
-func (s *Service) SetFaults(faults *remote.Faults, done func(error)) {
-	s.submit(done, func() (*command, step) {
-		if s.token().RevokedBy(s.authority.Log()) {
+func (d *Desk) SetFaults(faults *remote.Faults, done func(error)) {
+	d.submit(done, func() (*command, step) {
+		if d.seating.token().RevokedBy(d.authority.Log()) {
 			done(ErrRevoked)
 			return nil, nil
 		}
-		return &command{Change: s.authority.Draft(s.now()), Faults: faults}, last(func() {
-			s.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
+		return &command{Change: d.authority.Draft(d.now()), Faults: faults}, last(func() {
+			d.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
 			done(nil)
 		})
 	})
@@ -87,11 +93,11 @@ func (s *Service) SetFaults(faults *remote.Faults, done func(error)) {
 
 var noFaults = new(remote.Faults)
 
-func (s *Service) faults() *remote.Faults {
-	if s.state.Faults == nil {
+func (m *member) faults() *remote.Faults {
+	if m.state.Faults == nil {
 		return noFaults
 	}
-	return s.state.Faults
+	return m.state.Faults
 }
 
 // Idle calls done once the leader has done all that is due, or at once if this member does not lead.

@@ -64,10 +64,10 @@ func (c *steadyClock) dueStep() time.Duration {
 func (c *steadyClock) move(step time.Duration) { c.origin, c.agreed = c.origin+int64(step), c.Steady() }
 
 // checkClock must pass before a date binds money. Epochs and proofs don't wait for it, so that finality goes on.
-func (s *Service) checkClock() error {
-	if s.cfg.Members == nil || group.MostClocksShow(s.cfg.Members(), s.now()) {
+func (m *member) checkClock() error {
+	if m.cfg.Members == nil || group.MostClocksShow(m.cfg.Members(), m.now()) {
 		return nil
 	}
-	others := s.membersThat(func(m group.MemberStatus) bool { return m.ClockAheadOf(s.now()) != 0 })
+	others := m.membersThat(func(other group.MemberStatus) bool { return other.ClockAheadOf(m.now()) != 0 })
 	return retrySoon(fmt.Sprintf("too few members show the time of the anchor's leader; compare its clock with that of %s, and set them right", cmp.Or(others, "each")))
 }

@@ -32,48 +32,48 @@ type keptClosing struct {
 	isLogs bool
 }
 
-func (s *Service) isClosed() bool { return s.authority.Log().Closing() != nil }
+func (m *member) isClosed() bool { return m.authority.Log().Closing() != nil }
 
 // recallClosing checks the signature, since such a note ends a chain.
-func (s *Service) recallClosing() {
-	log := s.authority.Log()
-	e := recall[anchor.Entry](s, s.cfg.Memory.Name+closingNote, "the closing")
+func (n *notes) recallClosing() {
+	log := n.authority.Log()
+	e := recall[anchor.Entry](n, n.cfg.Memory.Name+closingNote, "the closing")
 	if e == nil {
 		return
 	}
-	for _, key := range s.cfg.Keys.Publics() {
-		if c, err := e.Closing(); c != nil && err == nil && !log.Keys().HasRetired(key) && e.Verify(log.ChainID(), key, s.cfg.Verifier) == nil {
-			s.closing.entry = e
+	for _, key := range n.cfg.Keys.Publics() {
+		if c, err := e.Closing(); c != nil && err == nil && !log.Keys().HasRetired(key) && e.Verify(log.ChainID(), key, n.cfg.Verifier) == nil {
+			n.closing.entry = e
 		}
 	}
 }
 
 // rememberClosing must come before anyone can read the log.
-func (s *Service) rememberClosing() {
-	if log := s.authority.Log(); s.isClosed() && !s.closing.isLogs {
-		s.closing = keptClosing{new(log.Entries(log.Closing().Index, 1)[0]), true}
-		s.remember(s.cfg.Memory.Name+closingNote, s.closing.entry, "could not keep a spare copy of the closing, so a restore of this home may open the chain again")
+func (n *notes) rememberClosing() {
+	if log := n.authority.Log(); n.isClosed() && !n.closing.isLogs {
+		n.closing = keptClosing{new(log.Entries(log.Closing().Index, 1)[0]), true}
+		n.remember(n.cfg.Memory.Name+closingNote, n.closing.entry, "could not keep a spare copy of the closing, so a restore of this home may open the chain again")
 	}
 }
 
 // ownLostClosing returns the noted one while the log is open, and else nil.
-func (s *Service) ownLostClosing() *anchor.Entry {
-	if s.isClosed() {
+func (n *notes) ownLostClosing() *anchor.Entry {
+	if n.isClosed() {
 		return nil
 	}
-	return s.closing.entry
+	return n.closing.entry
 }
 
 // lostClosing returns any member's. One that later blocks have passed was of an anchor which ran on by itself after a restore.
-func (s *Service) lostClosing() *anchor.Entry {
-	noted := []*anchor.Entry{s.ownLostClosing()}
-	if s.cfg.Members != nil && !s.isClosed() {
-		for _, m := range s.cfg.Members() {
+func (n *notes) lostClosing() *anchor.Entry {
+	noted := []*anchor.Entry{n.ownLostClosing()}
+	if n.cfg.Members != nil && !n.isClosed() {
+		for _, m := range n.cfg.Members() {
 			noted = append(noted, m.LostClosing)
 		}
 	}
 	for _, e := range slices.DeleteFunc(noted, func(e *anchor.Entry) bool { return e == nil }) {
-		if c, err := e.Closing(); c != nil && err == nil && c.Block.Height >= s.authority.Log().Checkpoint().Height {
+		if c, err := e.Closing(); c != nil && err == nil && c.Block.Height >= n.authority.Log().Checkpoint().Height {
 			return e
 		}
 	}
@@ -88,7 +88,7 @@ func (s *Service) closeIfDue() *command {
 		return nil
 	}
 	v.looked = s.clock.Steady()
-	if lost := s.lostClosing(); lost != nil {
+	if lost := s.notes.lostClosing(); lost != nil {
 		s.log.Warn("a restore has lost the closing of the chain, so the anchor logs it again")
 		return &command{Change: a.Draft(s.now(), anchor.Entry{Fact: lost.Fact}), Stage: Alone}
 	}
@@ -111,9 +111,9 @@ func (s *Service) goOnClosed() *command {
 	if change := a.DraftHandover(s.now()); change != nil {
 		return commandFor(change)
 	}
-	if s.token().IsNewTo(a.Log()) {
-		return commandFor(a.DraftStart(s.now(), s.token(), s.state.Roll))
+	if s.seating.token().IsNewTo(a.Log()) {
+		return commandFor(a.DraftStart(s.now(), s.seating.token(), s.state.Roll))
 	}
-	s.watchCopying()
-	return commandFor(s.draftRoster())
+	s.seating.watchCopying()
+	return commandFor(s.seating.draftRoster())
 }

@@ -47,20 +47,20 @@ func refuseAll(calls []*instructed, err error) {
 
 // Instruct makes a deposit for the operator, or a claim or a forced withdrawal for anyone. It succeeds only once no restore can undo that.
 // After a temporary refusal the movement may yet be made, and the call may be repeated.
-func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error)) {
-	if err := s.mayInstruct(i); err != nil {
+func (d *Desk) Instruct(i authority.Instruction, done func(api.Claimed, error)) {
+	if err := d.mayInstruct(i); err != nil {
 		done(api.Claimed{}, err)
 		return
 	}
-	calls := &s.turn.instructions
+	calls := &d.turn.instructions
 	calls.queued = append(calls.queued, &instructed{Instruction: i, done: done})
 	var taken []*instructed
 	refuse := func(err error) { refuseAll(taken, err) }
-	s.submit(refuse, func() (*command, step) {
+	d.submit(refuse, func() (*command, step) {
 		var all []authority.Instruction
 		for ; len(calls.queued) > 0 && len(taken) < mostInstructed; calls.queued = calls.queued[1:] {
 			c := calls.queued[0]
-			if err := s.mayInstruct(c.Instruction); err != nil {
+			if err := d.mayInstruct(c.Instruction); err != nil {
 				c.done(api.Claimed{}, err)
 			} else {
 				taken, all = append(taken, c), append(all, c.Instruction)
@@ -69,37 +69,37 @@ func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error
 		if len(taken) == 0 {
 			return nil, nil
 		}
-		change, results := s.authority.Escrow.DraftMovements(s.now(), all)
+		change, results := d.authority.Escrow.DraftMovements(d.now(), all)
 		if change == nil {
-			saw := s.authority.Log().Escrow().Supply()
-			return s.onceFresh(refuse, func() { s.awaitConfirmation(taken, results, saw) })
+			saw := d.authority.Log().Escrow().Supply()
+			return d.onceFresh(refuse, func() { d.awaitConfirmation(taken, results, saw) })
 		}
-		return commandFor(change), last(func() { s.awaitConfirmation(taken, results, s.authority.Log().Escrow().Supply()) })
+		return commandFor(change), last(func() { d.awaitConfirmation(taken, results, d.authority.Log().Escrow().Supply()) })
 	})
 }
 
-func (s *Service) mayInstruct(i authority.Instruction) error {
+func (d *Desk) mayInstruct(i authority.Instruction) error {
 	switch {
-	case s.turn != nil && s.state.Stage == Alone && !s.isClosed():
+	case d.turn != nil && d.state.Stage == Alone && !d.isClosed():
 		return errAlone
 	case i.IsDeposit():
-		return cmp.Or(s.mustTakeToken(), s.checkClock())
+		return cmp.Or(d.mustTakeToken(), d.checkClock())
 	}
-	return cmp.Or(s.mustSign(), refusalBehind(s.authority.Proofs.Pending()), s.checkClock())
+	return cmp.Or(d.mustSign(), refusalBehind(d.authority.Proofs.Pending()), d.checkClock())
 }
 
 // awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.
-func (s *Service) awaitConfirmation(calls []*instructed, results []authority.Result, saw chain.Supply) {
+func (d *Desk) awaitConfirmation(calls []*instructed, results []authority.Result, saw chain.Supply) {
 	for i, c := range calls {
 		if refusal, refused := errors.AsType[*api.Error](results[i].Err); refused && refusal.Temporary() {
 			c.done(api.Claimed{}, refusal)
 			continue
 		}
-		c.result, c.saw, c.since = results[i], saw, s.clock.Steady()
-		c.grounds = anchor.Head{Len: s.authority.Log().Len(), Hash: s.authority.Log().Hash()}
-		s.turn.instructions.unconfirmed = append(s.turn.instructions.unconfirmed, c)
+		c.result, c.saw, c.since = results[i], saw, d.clock.Steady()
+		c.grounds = anchor.Head{Len: d.authority.Log().Len(), Hash: d.authority.Log().Hash()}
+		d.turn.instructions.unconfirmed = append(d.turn.instructions.unconfirmed, c)
 	}
-	s.tellConfirmed()
+	d.tellConfirmed()
 }
 
 // tellConfirmed compares the supplies, since a roll call may have replaced the end of the log meanwhile.
@@ -130,8 +130,8 @@ func (s *Service) draftConfirmation() *authority.Change {
 }
 
 // Escrow returns the escrow's books. It must follow Fresh.
-func (s *Service) Escrow() (api.Escrow, error) {
-	log := s.authority.Log()
+func (d *Desk) Escrow() (api.Escrow, error) {
+	log := d.authority.Log()
 	escrow, rules := log.Escrow(), log.Rules()
 	// A restore may have lost the entry that confirmed a movement from before the last start, and the books must not go back.
 	if waiting := escrow.Between(escrow.Confirmed, escrow.Confirmed+1); len(waiting) > 0 && log.HasStartedSince(waiting[0].Index) {
@@ -140,18 +140,18 @@ func (s *Service) Escrow() (api.Escrow, error) {
 	deposited, claimed := escrow.Totals()
 	confirmed, _ := escrow.SupplyAt(escrow.Confirmed)
 	return api.Escrow{
-		On: rules.Escrow && escrow.Settled > 0 && !s.isClosed(), Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
+		On: rules.Escrow && escrow.Settled > 0 && !d.isClosed(), Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
 		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, Floor: escrow.IDs.Floor,
-		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
-		Standstill: log.Standstill(), Closed: log.Closed(), PaidOut: s.authority.Escrow.Payouts().Sum(),
-	}, s.mustSign()
+		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, d.now()),
+		Standstill: log.Standstill(), Closed: log.Closed(), PaidOut: d.authority.Escrow.Payouts().Sum(),
+	}, d.mustSign()
 }
 
 // Movements lists up to limit confirmed ones, from a number on. It must follow Fresh.
-func (s *Service) Movements(from, limit uint64) (api.Movements, error) {
-	escrow := s.authority.Log().Escrow()
+func (d *Desk) Movements(from, limit uint64) (api.Movements, error) {
+	escrow := d.authority.Log().Escrow()
 	before, held := escrow.SupplyAt(from)
-	switch err := s.mustSign(); {
+	switch err := d.mustSign(); {
 	case err != nil:
 		return api.Movements{}, err
 	case from > escrow.Confirmed && held:
@@ -159,7 +159,7 @@ func (s *Service) Movements(from, limit uint64) (api.Movements, error) {
 	case from > escrow.Confirmed:
 		return api.Movements{}, api.Refuse(api.CodeNotFound, "only %d movements are confirmed, numbered from 0", escrow.Confirmed)
 	case !held:
-		page, err := s.authority.Escrow.OldMovements(from, min(limit, escrow.Confirmed-from))
+		page, err := d.authority.Escrow.OldMovements(from, min(limit, escrow.Confirmed-from))
 		if errors.Is(err, authority.ErrLost) {
 			return page, api.Refuse(api.CodeGone, "movement %d was in a gap of the log, so it is at most in /v1/log", from)
 		} else if err != nil {

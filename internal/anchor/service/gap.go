@@ -28,66 +28,65 @@ type offer struct {
 var anyReader chain.Key
 
 // wantsSummary reports that a reader whose log starts at an entry has a better summary than any received.
-func (s *Service) wantsSummary(first uint64) bool {
-	return !s.state.Stage.Signs() && first > s.authority.Log().Len() && (s.turn.call.ahead == nil || first+1 < s.turn.call.ahead.Len())
+func (c *call) wantsSummary(first uint64) bool {
+	return !c.state.Stage.Signs() && first > c.authority.Log().Len() && (c.ahead == nil || first+1 < c.ahead.Len())
 }
 
 // isHandingBack reports that a validator is in touch, and has something that the anchor needs.
-func (s *Service) isHandingBack(key chain.Key) bool {
-	o, held := s.turn.call.offers[key], s.authority.Log().Len()
-	return o.end > held && (o.first <= held || s.wantsSummary(o.first)) && s.clock.since(o.heard) < OfferLife && !s.turn.call.HasDiffered(key)
+func (c *call) isHandingBack(key chain.Key) bool {
+	o, held := c.offers[key], c.authority.Log().Len()
+	return o.end > held && (o.first <= held || c.wantsSummary(o.first)) && c.clock.since(o.heard) < OfferLife && !c.HasDiffered(key)
 }
 
-func (s *Service) hasAnswered(key chain.Key) bool {
-	return s.turn.call.HasAgreed(key) || s.turn.call.offers[key].end > 0
+func (c *call) hasAnswered(key chain.Key) bool {
+	return c.HasAgreed(key) || c.offers[key].end > 0
 }
 
 // isArriving reports that the anchor should wait for entries that it lacks. Over a third
 // of the stake includes an honest validator, and so is waited for however slow it is.
-func (s *Service) isArriving() bool {
-	call := s.turn.call
-	if call.OverAThird(s.isHandingBack) {
+func (c *call) isArriving() bool {
+	if c.OverAThird(c.isHandingBack) {
 		return true
 	}
-	if s.clock.since(call.answered) >= minorityTime+time.Duration(call.takenBack)*entryCredit {
+	if c.clock.since(c.answered) >= minorityTime+time.Duration(c.takenBack)*entryCredit {
 		return false
 	}
-	for key := range call.offers {
-		if s.isHandingBack(key) {
+	for key := range c.offers {
+		if c.isHandingBack(key) {
 			return true
 		}
 	}
-	return s.clock.since(call.listening) < authority.RollCallTime
+	return c.clock.since(c.listening) < authority.RollCallTime
 }
 
 // consider takes a checked summary that lies past the log.
-func (s *Service) consider(summary *anchor.Summary) error {
-	if err := s.checkAhead(summary); err != nil {
+func (c *call) consider(summary *anchor.Summary) error {
+	if err := c.checkAhead(summary); err != nil {
 		return err
 	}
-	if s.wantsSummary(summary.Last.Index) {
-		s.turn.call.ahead = summary
+	if c.wantsSummary(summary.Last.Index) {
+		c.ahead = summary
 	}
 	return nil
 }
 
 // draftSkip goes on from the summary ahead, and leaves the entries before it to refill. Anyone can
 // show a summary, so the validators must first have had their chance, as for signing.
-func (s *Service) draftSkip() *authority.Change {
-	call, held := s.turn.call, s.authority.Log().Len()
-	summary := call.ahead
+func (c *call) draftSkip() *authority.Change {
+	held := c.authority.Log().Len()
+	summary := c.ahead
 	if summary == nil || summary.Len() <= held {
-		call.ahead = nil
+		c.ahead = nil
 		return nil
 	}
-	if call.answered.IsZero() || s.clock.since(call.answered) < authority.RollCallTime || s.isArriving() {
+	if c.answered.IsZero() || c.clock.since(c.answered) < authority.RollCallTime || c.isArriving() {
 		return nil
 	}
-	call.ahead, call.listening = nil, s.clock.Steady()
-	if s.checkAhead(summary) != nil { // more has been heard since it came
+	c.ahead, c.listening = nil, c.clock.Steady()
+	if c.checkAhead(summary) != nil { // more has been heard since it came
 		return nil // the validators will send theirs
 	}
-	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
-	change, _ := s.authority.DraftSkip(s.now(), summary) // it has passed those checks
+	c.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
+	change, _ := c.authority.DraftSkip(c.now(), summary) // it has passed those checks
 	return change
 }

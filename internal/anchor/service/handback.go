@@ -174,7 +174,7 @@ func (h *handing) takeCommit() (*command, step) {
 }
 
 func (h *handing) answer() remote.HandedBack {
-	return remote.HandedBack{Entries: h.authority.Log().Len(), WantsSummary: h.wantsSummary(h.First)}
+	return remote.HandedBack{Entries: h.authority.Log().Len(), WantsSummary: h.turn.call.wantsSummary(h.First)}
 }
 
 func (h *handing) refuse(err error) (*command, step) {
@@ -241,16 +241,16 @@ func (h *handing) draftBack() (*authority.Change, error) {
 	case signs && (isAhead || (h.newestSet != nil && h.Newest.Proof.Index >= log.Len() && h.First > log.Len())):
 		return nil, fmt.Errorf("%w (it signs from %d entries, and the reader holds only later ones)", anchor.ErrDiverged, log.Len())
 	case isAhead:
-		return nil, h.consider(h.Summary)
+		return nil, h.turn.call.consider(h.Summary)
 	case signs || len(entries) == 0:
 	case log.Contradicts(h.cfg.Verifier, &entries[0]) || (entries[0].Index == log.Len() && entries[0].Prev != log.Hash()):
 		return nil, fmt.Errorf("entry %d: %w", entries[0].Index, anchor.ErrDiverged)
 	case entries[len(entries)-1].Index < log.Len():
-	case !h.hasHeardEnough(h.hasShown):
+	case !h.turn.call.hasHeardEnough(h.turn.call.hasShown):
 		return nil, errListening
 	default:
 		lineage := log.LineageWith(entries)
-		if entries = entries[:sort.Search(len(entries), func(i int) bool { return h.isGivenUp(lineage, entries[i].Index+1) })]; len(entries) == 0 {
+		if entries = entries[:sort.Search(len(entries), func(i int) bool { return h.turn.call.isGivenUp(lineage, entries[i].Index+1) })]; len(entries) == 0 {
 			return nil, errGivenUp
 		}
 	}

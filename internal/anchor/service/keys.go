@@ -12,15 +12,15 @@ import (
 )
 
 // checkKey says why the anchor could not sign by a key.
-func (s *Service) checkKey(key chain.Key) error {
-	switch log := s.authority.Log(); {
+func (m *member) checkKey(key chain.Key) error {
+	switch log := m.authority.Log(); {
 	case key == log.Rules().AnchorKey || key == log.Keys().Current():
 		return nil
 	case log.Keys().Has(key) || len(log.Keys().Handovers) == anchor.MaxHandovers:
 		return fmt.Errorf("the anchor has had the key %s before, or has had too many", key)
 	}
-	lacking := s.membersThat(func(m group.MemberStatus) bool { return !slices.Contains(m.Keys, key) })
-	if lacking != "" || s.cfg.Keys.Find(key) == nil {
+	lacking := m.membersThat(func(other group.MemberStatus) bool { return !slices.Contains(other.Keys, key) })
+	if lacking != "" || m.cfg.Keys.Find(key) == nil {
 		return fmt.Errorf("%s lacks the secret of %s; make a key with 'kestrel group new-key', and copy its file to every member's home", cmp.Or(lacking, "the anchor"), key)
 	}
 	return nil
@@ -28,33 +28,33 @@ func (s *Service) checkKey(key chain.Key) error {
 
 // rollKey names roll calls. It is the newest that a quorum has approved, since a group that has made that hand-over may
 // still run, and must be silenced by one whose restore lost it.
-func (s *Service) rollKey() chain.Signer {
-	log := s.authority.Log()
-	if key := s.cfg.Keys.Find(log.NewestRules().AnchorKey); key != nil && !log.Keys().HasRetired(key.Public()) {
+func (m *member) rollKey() chain.Signer {
+	log := m.authority.Log()
+	if key := m.cfg.Keys.Find(log.NewestRules().AnchorKey); key != nil && !log.Keys().HasRetired(key.Public()) {
 		return key
 	}
-	return s.authority.Key()
+	return m.authority.Key()
 }
 
-func (s *Service) isRollOf(key chain.Signer, name chain.Hash) bool {
-	return anchor.IsRollOf(name, s.authority.Log().ChainID(), key)
+func (m *member) isRollOf(key chain.Signer, name chain.Hash) bool {
+	return anchor.IsRollOf(name, m.authority.Log().ChainID(), key)
 }
 
-func (s *Service) isTrueRoll(name chain.Hash) bool {
-	return slices.ContainsFunc(s.cfg.Keys.Live(), func(key *keyring.Key) bool { return s.isRollOf(key, name) })
+func (m *member) isTrueRoll(name chain.Hash) bool {
+	return slices.ContainsFunc(m.cfg.Keys.Live(), func(key *keyring.Key) bool { return m.isRollOf(key, name) })
 }
 
 // knownKeys are the log's, or later ones that a reader has shown.
-func (s *Service) knownKeys() anchor.Keys {
-	if s.lacksHandover() {
-		return s.turn.shownKeys
+func (m *member) knownKeys() anchor.Keys {
+	if m.lacksHandover() {
+		return m.turn.shownKeys
 	}
-	return s.authority.Log().Keys()
+	return m.authority.Log().Keys()
 }
 
 // lacksHandover reports that the log is from before one that this anchor has made.
-func (s *Service) lacksHandover() bool {
-	return s.turn != nil && len(s.turn.shownKeys.Handovers) > len(s.authority.Log().Keys().Handovers)
+func (m *member) lacksHandover() bool {
+	return m.turn != nil && len(m.turn.shownKeys.Handovers) > len(m.authority.Log().Keys().Handovers)
 }
 
 // noteKeys believes a reader's hand-overs up to a key whose secret is here, since no thief could have signed that one.

@@ -17,14 +17,23 @@ type Memory struct {
 	Name string
 }
 
+// notes are what the Memory holds, as this process has read or written it.
+type notes struct {
+	*member
+	// remembered is the reset that the Memory has, and rememberedFork the opening of the last that this process wrote there.
+	remembered     *anchor.KeptReset
+	rememberedFork chain.Hash
+	closing        keptClosing
+}
+
 // MemoryName names a member's file.
 func MemoryName(chainID chain.Hash, member string) string {
 	return fmt.Sprintf("reset-%s-%s", chainID, member)
 }
 
 // recall returns the first copy of a note that it can read, or nil.
-func recall[T any](s *Service, name, what string) (note *T) {
-	for _, dir := range s.cfg.Memory.Dirs {
+func recall[T any](n *notes, name, what string) (note *T) {
+	for _, dir := range n.cfg.Memory.Dirs {
 		if names, _ := dir.List(); !slices.Contains(names, name) {
 			continue
 		}
@@ -35,52 +44,52 @@ func recall[T any](s *Service, name, what string) (note *T) {
 		if err == nil {
 			return note
 		}
-		s.log.Warn("could not read a spare copy of "+what, "file", name, "cause", err)
+		n.log.Warn("could not read a spare copy of "+what, "file", name, "cause", err)
 	}
 	return nil
 }
 
 // remember only warns of a failure, since the note is a spare copy, and all members would stop together.
-func (s *Service) remember(name string, note any, warning string) {
-	for _, dir := range s.cfg.Memory.Dirs {
+func (n *notes) remember(name string, note any, warning string) {
+	for _, dir := range n.cfg.Memory.Dirs {
 		if err := disk.Replace(dir, name, disk.Bytes(codec.Encode(note))); err != nil {
-			s.log.Warn(warning, "cause", err)
+			n.log.Warn(warning, "cause", err)
 		}
 	}
 }
 
-func (s *Service) recallReset() {
-	s.remembered = recall[anchor.KeptReset](s, s.cfg.Memory.Name, "the last reset")
+func (n *notes) recallReset() {
+	n.remembered = recall[anchor.KeptReset](n, n.cfg.Memory.Name, "the last reset")
 }
 
 // lostReset returns the remembered reset if the log has lost it, or else nil.
-func (s *Service) lostReset() *anchor.KeptReset {
-	if s.authority.Log().HasLost(s.remembered) {
-		return s.remembered
+func (n *notes) lostReset() *anchor.KeptReset {
+	if n.authority.Log().HasLost(n.remembered) {
+		return n.remembered
 	}
 	return nil
 }
 
 // rememberReset must come before anyone can read the log. It gives up a lost reset only once a roll call has.
-func (s *Service) rememberReset() {
-	log := s.authority.Log()
-	if log.Fork() == log.FirstFork() || log.OpeningHash(log.Fork()) == s.rememberedFork || s.lostReset() != nil {
+func (n *notes) rememberReset() {
+	log := n.authority.Log()
+	if log.Fork() == log.FirstFork() || log.OpeningHash(log.Fork()) == n.rememberedFork || n.lostReset() != nil {
 		return
 	}
 	last := log.LastReset()
-	if s.rememberedFork = log.OpeningHash(log.Fork()); last == nil {
+	if n.rememberedFork = log.OpeningHash(log.Fork()); last == nil {
 		return
 	}
-	s.remembered = &anchor.KeptReset{Reset: *last, Lineage: log.Lineage().Within(last.Opening.Index)}
-	s.remember(s.cfg.Memory.Name, s.remembered, "could not keep a spare copy of the last reset, so a restore of this home may not wait for its set")
+	n.remembered = &anchor.KeptReset{Reset: *last, Lineage: log.Lineage().Within(last.Opening.Index)}
+	n.remember(n.cfg.Memory.Name, n.remembered, "could not keep a spare copy of the last reset, so a restore of this home may not wait for its set")
 }
 
 // recallLostResets takes every member's, since only one machine may be left.
-func (s *Service) recallLostResets() {
-	s.turn.call.Recall(s.lostReset())
-	if s.cfg.Members != nil {
-		for _, m := range s.cfg.Members() {
-			s.turn.call.Recall(m.LostReset)
+func (c *call) recallLostResets() {
+	c.Recall(c.notes.lostReset())
+	if c.cfg.Members != nil {
+		for _, m := range c.cfg.Members() {
+			c.Recall(m.LostReset)
 		}
 	}
 }

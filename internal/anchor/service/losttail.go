@@ -41,16 +41,15 @@ func (h *handing) noteWentOn() bool {
 }
 
 // draftDrop gives up the end of the log once a quorum has gone on without it, since no block can become final on it then.
-func (s *Service) draftDrop() *authority.Change {
-	call := s.turn.call
-	for _, set := range call.Known() {
+func (c *call) draftDrop() *authority.Change {
+	for _, set := range c.Known() {
 		for _, v := range set.Members() {
-			p, found := call.wentOn[v.Key]
-			if !found || !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return call.wentOn[key] == p })) {
+			p, found := c.wentOn[v.Key]
+			if !found || !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return c.wentOn[key] == p })) {
 				continue
 			}
-			s.log.Warn("the validators went on without the end of this log after an earlier restore, so the anchor drops it", "from", p.kept, "entries", s.authority.Log().Len())
-			return s.authority.DraftDrop(s.now(), p.kept)
+			c.log.Warn("the validators went on without the end of this log after an earlier restore, so the anchor drops it", "from", p.kept, "entries", c.authority.Log().Len())
+			return c.authority.DraftDrop(c.now(), p.kept)
 		}
 	}
 	return nil

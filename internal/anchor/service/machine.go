@@ -122,7 +122,7 @@ func (s *Service) Apply(data []byte) error {
 	if c.Condemns {
 		return s.authority.Condemn()
 	}
-	before, listed := s.authority.Log().Frozen(), s.publishedRoster().Version
+	before, listed := s.authority.Log().Frozen(), s.seating.publishedRoster().Version
 	if s.turn != nil {
 		err = s.authority.Apply(c.Change)
 	} else {
@@ -132,8 +132,8 @@ func (s *Service) Apply(data []byte) error {
 		return err
 	}
 	s.log.Debug("logged", "height", s.authority.Log().Checkpoint().Height)
-	if c.Change.Back != nil || s.publishedRoster().Version != listed {
-		s.learnRoster()
+	if c.Change.Back != nil || s.seating.publishedRoster().Version != listed {
+		s.seating.learnRoster()
 	}
 	if c.Faults != nil {
 		s.state.Faults = c.Faults
@@ -142,8 +142,8 @@ func (s *Service) Apply(data []byte) error {
 		s.enter(c.Stage, c.Roll)
 	}
 	s.spendWord()
-	s.rememberReset()
-	s.rememberClosing()
+	s.notes.rememberReset()
+	s.notes.rememberClosing()
 	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest
 		if err := release.Newest().CheckReaches(s.authority.Log().Protocol()); err != nil {
 			return err

@@ -14,9 +14,17 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
+// A seating compares the group's members with those that the log names, and knows which of them may hold the operator's token.
+type seating struct {
+	*member
+	roster   group.Roster
+	listed   listing
+	operator authority.Token
+}
+
 // Seat implements group.Machine.
 func (s *Service) Seat(roster group.Roster) error {
-	s.roster = roster
+	s.seating.roster = roster
 	s.advance()
 	return nil
 }
@@ -56,7 +64,7 @@ func (s *Service) HearRoster(body []byte) error {
 }
 
 // publishedRoster returns the log's newest, or that of a single anchor.
-func (s *Service) publishedRoster() group.Roster {
+func (s *seating) publishedRoster() group.Roster {
 	if body, _ := s.authority.Log().Fact(group.RosterKind); !bytes.Equal(body, s.listed.body) {
 		if s.listed = (listing{body: body}); json.Unmarshal(body, &s.listed.signedRoster) != nil {
 			s.listed.Roster = group.Alone()
@@ -65,22 +73,22 @@ func (s *Service) publishedRoster() group.Roster {
 	return s.listed.Roster
 }
 
-func (s *Service) learnRoster() {
+func (s *seating) learnRoster() {
 	if _, found := s.authority.Log().Fact(group.RosterKind); found {
 		s.port.Learn(s.publishedRoster())
 	}
 }
 
 // lacksMembers reports that the group was formed without members that the log names. It is about to end.
-func (s *Service) lacksMembers() bool { return s.publishedRoster().Version > s.roster.Version }
+func (s *seating) lacksMembers() bool { return s.publishedRoster().Version > s.roster.Version }
 
 // lacksRoster reports that the group was formed on a posted list, which the validators have yet to hand back.
-func (s *Service) lacksRoster() bool {
+func (s *seating) lacksRoster() bool {
 	return s.roster.Hearsay && s.publishedRoster().Version < s.roster.Version
 }
 
 // draftRoster logs the token's holders first, since only the old roster shows who has left.
-func (s *Service) draftRoster() *authority.Change {
+func (s *seating) draftRoster() *authority.Change {
 	if holders, isMore := s.tokenHolders(); isMore {
 		return s.authority.Draft(s.now(), holders.Entry())
 	}
@@ -102,7 +110,7 @@ type copying struct {
 }
 
 // watchCopying tells the group once any roll call would bring its roster back.
-func (s *Service) watchCopying() {
+func (s *seating) watchCopying() {
 	c := &s.turn.copying
 	if version := s.publishedRoster().Version; c.entries == 0 || c.version != version {
 		*c = copying{version: version, entries: s.authority.Log().Len()}

@@ -24,6 +24,14 @@ const (
 // ErrHeld refuses a proof while a simulated fault loses them.
 var ErrHeld = api.Refuse(api.CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
 
+// A notary paces the leader's notices, logs their proofs, and says when that stalls.
+type notary struct {
+	*member
+	noted noted
+	// nextNotice is the earliest that another plain notice may be signed.
+	nextNotice time.Time
+}
+
 // noted says how long one pending proof has waited for its notice to be saved.
 type noted struct {
 	of            *authority.Pending
@@ -99,22 +107,22 @@ func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error
 }
 
 // signPlain needs no command, so it also runs while one is in flight, unless that may be the end of the epoch.
-func (s *Service) signPlain() {
-	t, now := s.turn, s.now()
-	if !s.state.Stage.Signs() || (t.inFlight != nil && s.authority.EpochIsDue(now)) {
+func (n *notary) signPlain() {
+	now := n.now()
+	if !n.state.Stage.Signs() || (n.turn.inFlight != nil && n.authority.EpochIsDue(now)) {
 		return
 	}
-	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.Proofs.SignPlain(now) {
-		t.nextNotice = s.clock.Steady().Add(noticesApart + min(max(s.untilNextNotice(), -noticesAhead*noticesApart), 0))
+	if (n.untilNextNotice() <= 0 || n.state.Stage == Alone) && n.authority.Proofs.SignPlain(now) {
+		n.nextNotice = n.clock.Steady().Add(noticesApart + min(max(n.untilNextNotice(), -noticesAhead*noticesApart), 0))
 	}
-	s.recountSavers()
+	n.recountSavers()
 }
 
-func (s *Service) untilNextNotice() time.Duration {
-	return s.turn.nextNotice.Sub(s.clock.Steady())
+func (n *notary) untilNextNotice() time.Duration {
+	return n.nextNotice.Sub(n.clock.Steady())
 }
 
-func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
+func (n *notary) isHeld(p *authority.Pending) bool { return n.faults().HoldProofs && !p.Inherited }
 
 // refusalBehind refuses while a notice from before the roll call waits, since a restore may have lost its block's entry.
 func refusalBehind(p *authority.Pending) error {
@@ -124,35 +132,34 @@ func refusalBehind(p *authority.Pending) error {
 	return retrySoon(fmt.Sprintf("block %d may be final already, and the anchor is waiting for over two-thirds of the stake to save its notice again", p.Block.Height))
 }
 
-func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Proofs.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
+func (n *notary) draftFinal() *authority.Change {
+	if p := n.authority.Proofs.Pending(); p == nil || n.isHeld(p) || n.turn.proofsYield || n.turn.suspending.lacksWitnesses() {
 		return nil
 	}
-	return s.authority.Proofs.DraftFinal(s.now(), s.state.Stage == Alone)
+	return n.authority.Proofs.DraftFinal(n.now(), n.state.Stage == Alone)
 }
 
 // recountSavers goes through the polls that wait, once there is a new notice. Their readers may hold a higher one.
-func (s *Service) recountSavers() {
-	t := s.turn
-	if p := s.authority.Proofs.Pending(); t.noted.of != p {
-		t.noted = noted{of: p, since: s.clock.Steady()}
-		for key, poll := range t.readers.last {
-			s.authority.Proofs.CountSaver(key, poll.saved)
+func (n *notary) recountSavers() {
+	if p := n.authority.Proofs.Pending(); n.noted.of != p {
+		n.noted = noted{of: p, since: n.clock.Steady()}
+		for key, poll := range n.turn.readers.last {
+			n.authority.Proofs.CountSaver(key, poll.saved)
 		}
 	}
 }
 
 // stalled says why no proof is logged, or returns "".
-func (s *Service) stalled() string {
-	if s.turn == nil || !s.state.Stage.Signs() {
+func (m *member) stalled() string {
+	if m.turn == nil || !m.state.Stage.Signs() {
 		return ""
 	}
-	p := s.turn.noted.of
-	if p == nil || s.clock.since(s.turn.noted.since) < notePatience || s.isHeld(p) {
+	p := m.turn.notary.noted.of
+	if p == nil || m.clock.since(m.turn.notary.noted.since) < notePatience || m.turn.notary.isHeld(p) {
 		return ""
 	}
-	saved, set := s.authority.Proofs.NoticeSaved(p)
-	if set.IsQuorum(saved) && s.lacksWitnesses() {
+	saved, set := m.authority.Proofs.NoticeSaved(p)
+	if set.IsQuorum(saved) && m.turn.suspending.lacksWitnesses() {
 		return fmt.Sprintf("block %d is not final until more of the validators that voted before the rescue have saved that", p.Block.Height)
 	}
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
@@ -163,9 +170,9 @@ func (s *Service) stalled() string {
 	return why
 }
 
-func (s *Service) sayWhyStalled() {
-	if why := s.stalled(); why != "" && s.clock.since(s.turn.noted.warned) > time.Minute {
-		s.turn.noted.warned = s.clock.Steady()
-		s.log.Warn("nothing becomes final", "cause", why)
+func (n *notary) sayWhyStalled() {
+	if why := n.stalled(); why != "" && n.clock.since(n.noted.warned) > time.Minute {
+		n.noted.warned = n.clock.Steady()
+		n.log.Warn("nothing becomes final", "cause", why)
 	}
 }

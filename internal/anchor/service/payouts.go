@@ -20,18 +20,18 @@ func refuseClaims(claims []claim, err error) {
 }
 
 // PayOut pays an account of a closed chain, unless the log has paid it. The call may be repeated.
-func (s *Service) PayOut(c authority.Claim, done func(api.PaidOut, error)) {
-	if err := s.mustSign(); err != nil {
+func (d *Desk) PayOut(c authority.Claim, done func(api.PaidOut, error)) {
+	if err := d.mustSign(); err != nil {
 		done(api.PaidOut{}, err)
 		return
 	}
-	s.turn.claims = append(s.turn.claims, claim{c, done})
+	d.turn.claims = append(d.turn.claims, claim{c, done})
 	var taken []claim
 	refuse := func(err error) { refuseClaims(taken, err) }
-	s.submit(refuse, func() (*command, step) {
-		count := min(len(s.turn.claims), mostInstructed)
-		taken, s.turn.claims = s.turn.claims[:count], s.turn.claims[count:]
-		if err := s.mustSign(); err != nil || count == 0 {
+	d.submit(refuse, func() (*command, step) {
+		count := min(len(d.turn.claims), mostInstructed)
+		taken, d.turn.claims = d.turn.claims[:count], d.turn.claims[count:]
+		if err := d.mustSign(); err != nil || count == 0 {
 			refuse(err)
 			return nil, nil
 		}
@@ -39,23 +39,23 @@ func (s *Service) PayOut(c authority.Claim, done func(api.PaidOut, error)) {
 		for i := range taken {
 			all[i] = taken[i].Claim
 		}
-		change, results := s.authority.Escrow.DraftPayouts(s.now(), all)
+		change, results := d.authority.Escrow.DraftPayouts(d.now(), all)
 		tell := func() {
 			for i, c := range taken {
 				c.done(results[i].PaidOut, results[i].Err)
 			}
 		}
 		if change == nil {
-			return s.onceFresh(refuse, tell)
+			return d.onceFresh(refuse, tell)
 		}
 		return commandFor(change), last(tell)
 	})
 }
 
 // Payouts lists up to limit after a cursor. It must follow Fresh.
-func (s *Service) Payouts(cursor string, limit uint64) (api.Payouts, error) {
-	if err := s.mustSign(); err != nil || !s.isClosed() {
+func (d *Desk) Payouts(cursor string, limit uint64) (api.Payouts, error) {
+	if err := d.mustSign(); err != nil || !d.isClosed() {
 		return api.Payouts{}, cmp.Or[error](err, authority.ErrOpen)
 	}
-	return s.authority.Escrow.Payouts().Page(s.authority.Log(), cursor, limit), nil
+	return d.authority.Escrow.Payouts().Page(d.authority.Log(), cursor, limit), nil
 }

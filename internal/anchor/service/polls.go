@@ -30,17 +30,17 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 	defer s.advance()
 	s.turn.call.Matches(h.Reader)
 	switch stage := s.state.Stage; {
-	case s.isOutranked(h) || stage == Founded || (stage == Calling && s.lacksMembers()):
+	case s.isOutranked(h) || stage == Founded || (stage == Calling && s.seating.lacksMembers()):
 		return 0, nil, errCalling
 	case stage == Calling && h.Roll != s.state.Roll:
 		return 0, new(s.state.Roll), nil
 	case stage == Calling:
-		if err := s.answerRoll(h); err != nil {
+		if err := s.turn.call.answerRoll(h); err != nil {
 			return 0, nil, err
 		}
 	}
 	s.authority.Proofs.CountSaver(h.Reader, SavedBy(h))
-	s.noteAttendance(h)
+	s.turn.suspending.noteAttendance(h)
 	return s.turn.readers.note(h), nil, nil
 }
 
@@ -55,7 +55,7 @@ func (s *Service) Acknowledge(h *remote.Holding) error {
 		return errCalling
 	}
 	s.authority.Proofs.CountSaver(h.Reader, SavedBy(h))
-	s.noteAttendance(h)
+	s.turn.suspending.noteAttendance(h)
 	return nil
 }
 

@@ -84,18 +84,18 @@ func (c *readers) saved(set *chain.Set) uint64 {
 }
 
 // savedByQuorum counts the entries that no restore can lose. Until a rescue has its witnesses, a roll call need meet nobody of its set.
-func (s *Service) savedByQuorum() uint64 {
-	if s.lacksWitnesses() {
+func (m *member) savedByQuorum() uint64 {
+	if m.turn.suspending.lacksWitnesses() {
 		return 0
 	}
-	return s.turn.readers.saved(s.Signers())
+	return m.turn.readers.saved(m.Signers())
 }
 
 // copied counts the registrations that a quorum has saved, as it has for an anchored block.
-func (s *Service) copied() uint64 {
-	log := s.authority.Log()
+func (m *member) copied() uint64 {
+	log := m.authority.Log()
 	count, anchored := log.Registrations(), log.Checkpoint().Cursor
-	for _, e := range slices.Backward(log.Entries(s.savedByQuorum(), math.MaxInt)) {
+	for _, e := range slices.Backward(log.Entries(m.savedByQuorum(), math.MaxInt)) {
 		if count == anchored {
 			break
 		}

@@ -15,53 +15,53 @@ type filing struct {
 }
 
 // Register posts up to remote.MaxRegistrations. Calls that come while a command is in flight share the next.
-func (s *Service) Register(registrations []chain.Registration, done func([]remote.Reply, error)) {
-	s.file(&filing{registrations: registrations, done: done})
+func (d *Desk) Register(registrations []chain.Registration, done func([]remote.Reply, error)) {
+	d.file(&filing{registrations: registrations, done: done})
 }
 
 // RegisterGranted is Register within each key's newest grant.
-func (s *Service) RegisterGranted(registrations []chain.Registration, done func([]remote.Reply, error)) {
-	s.file(&filing{registrations: registrations, done: done, granted: true})
+func (d *Desk) RegisterGranted(registrations []chain.Registration, done func([]remote.Reply, error)) {
+	d.file(&filing{registrations: registrations, done: done, granted: true})
 }
 
-func (s *Service) file(f *filing) {
-	if s.turn == nil {
+func (d *Desk) file(f *filing) {
+	if d.turn == nil {
 		f.done(nil, ErrNotLeading)
 		return
 	}
-	s.turn.filings = append(s.turn.filings, f)
+	d.turn.filings = append(d.turn.filings, f)
 	var taken []*filing
 	refuse := func(err error) {
 		for _, f := range taken {
 			f.done(nil, err)
 		}
 	}
-	s.submit(refuse, func() (*command, step) {
+	d.submit(refuse, func() (*command, step) {
 		var all []chain.Registration
-		if taken, all = s.takeFilings(); len(taken) == 0 { // an earlier task took them all
+		if taken, all = d.takeFilings(); len(taken) == 0 { // an earlier task took them all
 			return nil, nil
 		}
-		if err := s.mustTakeToken(); err != nil {
+		if err := d.mustTakeToken(); err != nil {
 			refuse(err)
 			return nil, nil
 		}
-		change, rulings := s.authority.Stakes.DraftRegistrations(s.now(), all)
-		tell := func() { s.tellRulings(taken, rulings) }
+		change, rulings := d.authority.Stakes.DraftRegistrations(d.now(), all)
+		tell := func() { d.tellRulings(taken, rulings) }
 		if change == nil {
-			return s.onceFresh(refuse, tell)
+			return d.onceFresh(refuse, tell)
 		}
 		return commandFor(change), last(tell)
 	})
 }
 
-func (s *Service) tellRulings(filings []*filing, rulings []authority.Ruling) {
+func (d *Desk) tellRulings(filings []*filing, rulings []authority.Ruling) {
 	for _, f := range filings {
 		replies := make([]remote.Reply, len(f.registrations))
 		for i, ruling := range rulings[:len(replies)] {
 			if ruling.Err != nil {
 				replies[i].Error = asRefusal(ruling.Err)
 			} else {
-				replies[i].Posted = new(place(s.authority.Log(), ruling.Seq))
+				replies[i].Posted = new(place(d.authority.Log(), ruling.Seq))
 			}
 		}
 		rulings = rulings[len(replies):]
@@ -70,11 +70,11 @@ func (s *Service) tellRulings(filings []*filing, rulings []authority.Ruling) {
 }
 
 // takeFilings returns the oldest: few enough not to hold up an epoch for long.
-func (s *Service) takeFilings() (taken []*filing, all []chain.Registration) {
-	for t := s.turn; len(t.filings) > 0 && (len(all) == 0 || len(all)+len(t.filings[0].registrations) <= remote.MaxRegistrations); {
+func (d *Desk) takeFilings() (taken []*filing, all []chain.Registration) {
+	for t := d.turn; len(t.filings) > 0 && (len(all) == 0 || len(all)+len(t.filings[0].registrations) <= remote.MaxRegistrations); {
 		f := t.filings[0]
 		t.filings[0], t.filings = nil, t.filings[1:]
-		if err := s.checkGrants(f); err != nil {
+		if err := d.checkGrants(f); err != nil {
 			f.done(nil, err)
 		} else {
 			taken, all = append(taken, f), append(all, f.registrations...)

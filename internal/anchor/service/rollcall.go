@@ -15,6 +15,7 @@ const CallPatience = 5 * time.Second
 
 // A call is what the leader has heard in a roll call.
 type call struct {
+	*member
 	*authority.RollCall
 	// listening is when it began, or last got an entry back.
 	began, listening, warned time.Time
@@ -32,10 +33,10 @@ type call struct {
 	wentOn map[chain.Key]parting
 }
 
-func (s *Service) newCall() *call {
-	now := s.clock.Steady()
+func (m *member) newCall() *call {
+	now := m.clock.Steady()
 	return &call{
-		RollCall: authority.NewRollCall(s.authority, s.now()), began: now, listening: now,
+		member: m, RollCall: authority.NewRollCall(m.authority, m.now()), began: now, listening: now,
 		offers: map[chain.Key]offer{}, shown: map[chain.Key]history{}, wentOn: map[chain.Key]parting{},
 	}
 }
@@ -53,41 +54,41 @@ func (s *Service) callRoll() *command {
 
 // isOutranked reports that a reader has answered a later roll call. The group that called it may have lacked whatever
 // this one makes final, so the reader's word counts here only after a still later one.
-func (s *Service) isOutranked(h *remote.Holding) bool {
-	if !anchor.RollOutranks(h.Roll, s.state.Roll) || !s.isTrueRoll(h.Roll) {
+func (m *member) isOutranked(h *remote.Holding) bool {
+	if !anchor.RollOutranks(h.Roll, m.state.Roll) || !m.isTrueRoll(h.Roll) {
 		return false
 	}
-	if anchor.RollOutranks(h.Roll, s.turn.outranked) {
-		s.turn.outranked = h.Roll
+	if anchor.RollOutranks(h.Roll, m.turn.outranked) {
+		m.turn.outranked = h.Roll
 	}
 	return true
 }
 
 // waiting says why the group signs nothing, or returns "".
-func (s *Service) waiting() string {
+func (m *member) waiting() string {
 	switch {
-	case s.state.Stage.Signs():
+	case m.state.Stage.Signs():
 		return ""
-	case s.isEarly():
-		return "the genesis time, " + time.UnixMilli(int64(s.cfg.Genesis.Time)).UTC().Format(time.RFC3339)
-	case s.turn != nil && s.lacksMembers():
+	case m.isEarly():
+		return "the genesis time, " + time.UnixMilli(int64(m.cfg.Genesis.Time)).UTC().Format(time.RFC3339)
+	case m.turn != nil && m.seating.lacksMembers():
 		return "the other members that its log names"
-	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks() || s.lacksRoster() || s.lacksHandover()):
+	case m.turn != nil && (m.turn.call.ahead != nil || m.turn.call.Lacks() || m.seating.lacksRoster() || m.lacksHandover()):
 		return "the validators to hand back the entries that its disk lacks"
-	case s.turn != nil && s.turn.call.MissesRecalled():
+	case m.turn != nil && m.turn.call.MissesRecalled():
 		return "the validators of a reset that it has signed and its log lacks, even with --alone; see \"If the validators are gone\" in docs/anchor.md"
 	}
 	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake, also of any set whose deadline has passed"
 }
 
-func (s *Service) isEarly() bool { return s.authority.Log().Len() == 0 && s.now() < s.cfg.Genesis.Time }
+func (m *member) isEarly() bool { return m.authority.Log().Len() == 0 && m.now() < m.cfg.Genesis.Time }
 
 // mustSign refuses a call that may sign, or that must not be answered from an old log.
-func (s *Service) mustSign() error {
-	if s.turn == nil {
+func (m *member) mustSign() error {
+	if m.turn == nil {
 		return ErrNotLeading
 	}
-	return refusalWhile(s.waiting())
+	return refusalWhile(m.waiting())
 }
 
 func refusalWhile(waiting string) error {
@@ -98,50 +99,49 @@ func refusalWhile(waiting string) error {
 }
 
 // goOnCalling mends the log, and ends the roll call, when their time has come.
-func (s *Service) goOnCalling() *command {
-	call, a := s.turn.call, s.authority
-	s.recallLostResets()
-	if call.namedHeard.IsZero() && call.Named().Quorum(s.hasShown) {
-		call.namedHeard = s.clock.Steady()
+func (c *call) goOnCalling() *command {
+	a := c.authority
+	c.recallLostResets()
+	if c.namedHeard.IsZero() && c.Named().Quorum(c.hasShown) {
+		c.namedHeard = c.clock.Steady()
 	}
-	if call.answered.IsZero() && s.hasHeardEnough(s.hasAnswered) {
-		call.answered = s.clock.Steady()
+	if c.answered.IsZero() && c.hasHeardEnough(c.hasAnswered) {
+		c.answered = c.clock.Steady()
 	}
-	if change := s.draftDrop(); change != nil {
+	if change := c.draftDrop(); change != nil {
 		return commandFor(change)
 	}
-	if change := s.draftSkip(); change != nil {
+	if change := c.draftSkip(); change != nil {
 		return commandFor(change)
 	}
-	next := s.stageAfterCall()
+	next := c.stageAfterCall()
 	if next == Calling {
 		return nil
 	}
-	for i := range s.state.Carried {
-		if change := a.Redraft(s.now(), &s.state.Carried[i]); change != nil {
+	for i := range c.state.Carried {
+		if change := a.Redraft(c.now(), &c.state.Carried[i]); change != nil {
 			return commandFor(change)
 		}
 	}
-	start := &command{Change: a.DraftStart(s.now(), s.token(), s.state.Roll), Stage: next}
+	start := &command{Change: a.DraftStart(c.now(), c.seating.token(), c.state.Roll), Stage: next}
 	if next == Signing && a.Log().Len() > 0 { // no waiver reaches back to a chain's first start
 		start.Change.Entries = append(start.Change.Entries, anchor.Answered())
 	}
-	if s.token().RevokedBy(a.Log()) {
+	if c.seating.token().RevokedBy(a.Log()) {
 		start.Faults = new(remote.Faults) // those were set before the log was back
 	}
 	return start
 }
 
-func (s *Service) stageAfterCall() Stage {
-	call := s.turn.call
-	listened := s.clock.since(call.listening)
-	lacks := call.Lacks() || call.LacksReset() || s.isHandingBack(anyReader)
+func (c *call) stageAfterCall() Stage {
+	listened := c.clock.since(c.listening)
+	lacks := c.Lacks() || c.LacksReset() || c.isHandingBack(anyReader)
 	switch {
-	case call.ahead != nil || s.isEarly() || s.clock.since(call.began) < s.cfg.ListenFor || (lacks && s.isArriving()):
+	case c.ahead != nil || c.isEarly() || c.clock.since(c.began) < c.cfg.ListenFor || (lacks && c.isArriving()):
 		return Calling
-	case call.Complete(listened) && !s.lacksMembers() && !s.lacksRoster() && !s.lacksHandover():
+	case c.Complete(listened) && !c.seating.lacksMembers() && !c.seating.lacksRoster() && !c.lacksHandover():
 		return Signing
-	case s.isAlone() && listened >= s.cfg.ListenFor && (!call.MissesRecalled() || s.isClosed() || s.lostClosing() != nil):
+	case c.isAlone() && listened >= c.cfg.ListenFor && (!c.MissesRecalled() || c.isClosed() || c.notes.lostClosing() != nil):
 		return Alone
 	}
 	return Calling
@@ -153,25 +153,24 @@ func (s *Service) beginSigning() {
 	s.authority.TakeOver(s.now())
 	s.spendWord()
 	s.log.Info("anchor is signing", "entries", log.Len(), "fork", log.Fork(), "checkpoint", log.Checkpoint().Height)
-	if s.token().RevokedBy(log) {
+	if s.seating.token().RevokedBy(log) {
 		s.log.Error("no token is accepted: " + revokedAdvice)
 	}
 }
 
-func (s *Service) sayWhyWaiting() {
-	if call := s.turn.call; s.clock.since(call.listening) > CallPatience && s.clock.since(call.warned) > time.Minute {
-		call.warned = s.clock.Steady()
-		s.log.Warn("the anchor signs nothing yet", "waiting_for", s.waiting(), "entries", s.authority.Log().Len())
+func (c *call) sayWhyWaiting() {
+	if c.clock.since(c.listening) > CallPatience && c.clock.since(c.warned) > time.Minute {
+		c.warned = c.clock.Steady()
+		c.log.Warn("the anchor signs nothing yet", "waiting_for", c.waiting(), "entries", c.authority.Log().Len())
 	}
 }
 
 // answerRoll counts a holding, unless its reader has a notice or a commit to hand back first.
-func (s *Service) answerRoll(h *remote.Holding) error {
-	call := s.turn.call
-	if call.LacksWord(SavedBy(h)) {
+func (c *call) answerRoll(h *remote.Holding) error {
+	if c.LacksWord(SavedBy(h)) {
 		return api.Refuse(api.CodeAheadOfLog, "the anchor lacks the reader's notice or commit of block %d", max(h.Noted, h.Kept))
 	}
-	call.count(h)
+	c.count(h)
 	return nil
 }
 

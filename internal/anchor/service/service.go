@@ -51,27 +51,28 @@ type Config struct {
 
 // A Service is not safe for concurrent use. It calls each callback exactly once, from within one of its own methods.
 type Service struct {
+	*member
+	enactor enactor
+	counts  Counts
+	view    *View
+}
+
+// A member is what a Service and its parts all know. Only the Service proposes commands and applies them.
+type member struct {
 	cfg       Config
 	log       *slog.Logger
 	clock     *steadyClock
 	authority *authority.Authority
-	operator  authority.Token
 	port      group.Port
 
-	state  state
-	roster group.Roster
-	listed listing
-	// turn is nil unless this member leads.
-	turn *turn
-	// remembered is the reset that the Memory has, and rememberedFork the opening of the last that this process wrote there.
-	remembered     *anchor.KeptReset
-	rememberedFork chain.Hash
-	closing        keptClosing
-	word           word
+	state state
 	// restored is when the group last set the state.
 	restored time.Time
-	counts   Counts
-	view     *View
+	// turn is nil unless this member leads.
+	turn    *turn
+	seating seating
+	notes   notes
+	word    word
 }
 
 // Counts are of this process.
@@ -94,9 +95,12 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
-	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{signedRoster: signedRoster{Roster: group.Alone()}}}
-	s.recallReset()
-	s.recallClosing()
+	m := &member{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a}
+	m.seating = seating{member: m, operator: operator, listed: listing{signedRoster: signedRoster{Roster: group.Alone()}}}
+	m.notes = notes{member: m}
+	s := &Service{member: m, enactor: enactor{m}}
+	s.notes.recallReset()
+	s.notes.recallClosing()
 	if cfg.Alone {
 		s.word.on = a.Log().Whole()
 	}
@@ -106,7 +110,7 @@ func Open(cfg Config) (*Service, error) {
 // Attach gives the service its group, which must have been opened on it.
 func (s *Service) Attach(port group.Port) {
 	s.port = port
-	s.learnRoster()
+	s.seating.learnRoster()
 }
 
 // Close ends any turn, and releases the log's files.
@@ -118,7 +122,7 @@ func (s *Service) Close() error {
 // Authority returns the member's copy of the log, for reading only.
 func (s *Service) Authority() *authority.Authority { return s.authority }
 
-func (s *Service) now() chain.Time { return chain.TimeOf(s.clock.date()) }
+func (m *member) now() chain.Time { return chain.TimeOf(m.clock.date()) }
 
 const (
 	// callingTick is how often the waits of a roll call are looked at.
@@ -144,21 +148,21 @@ func (s *Service) Tick() time.Duration {
 	s.tellConfirmed()
 	s.advance()
 	if !s.state.Stage.Signs() {
-		s.sayWhyWaiting()
+		t.call.sayWhyWaiting()
 		return callingTick
 	}
-	s.sayWhyStalled()
+	t.notary.sayWhyStalled()
 	if t.inFlight != nil {
 		return callingTick
 	}
-	if gap := s.untilNextNotice(); gap > 0 {
+	if gap := t.notary.untilNextNotice(); gap > 0 {
 		return min(t.wake.Sub(s.now()), gap)
 	}
 	return min(t.wake.Sub(s.now()), idleTick)
 }
 
 // Signers returns the set that signs the block after the checkpoint.
-func (s *Service) Signers() *chain.Set {
-	log := s.authority.Log()
+func (m *member) Signers() *chain.Set {
+	log := m.authority.Log()
 	return log.SetAt(log.Required())
 }

@@ -15,42 +15,43 @@ const attendanceEvery = 250 * time.Millisecond
 
 // suspending is the leader's attendance, and its last decision.
 type suspending struct {
+	*member
 	attendance.Register
 	decided, warned time.Time
 	stuck           string
 }
 
-func (s *Service) noteAttendance(h *remote.Holding) {
+func (s *suspending) noteAttendance(h *remote.Holding) {
 	if s.state.Stage.Signs() {
-		s.turn.suspending.Hear(s.clock.Steady(), s.now(), s.authority.Log(), attendance.Poll{Key: h.Reader, Entries: h.Len, Saved: SavedBy(h).Synced, Able: h.Able})
+		s.Hear(s.clock.Steady(), s.now(), s.authority.Log(), attendance.Poll{Key: h.Reader, Entries: h.Len, Saved: SavedBy(h).Synced, Able: h.Able})
 	}
 }
 
 // draftSuspension returns a new list of the suspended, a rescue, or nil. An anchor that signs alone has heard no roll call, and
 // so can't tell the dead from those that have gone on without it.
-func (s *Service) draftSuspension() *authority.Change {
-	a, t := s.authority, &s.turn.suspending
-	if s.state.Stage != Signing || !a.Log().Allows(release.Suspensions) || !a.MayFork() || s.clock.since(t.decided) < attendanceEvery {
+func (s *suspending) draftSuspension() *authority.Change {
+	a := s.authority
+	if s.state.Stage != Signing || !a.Log().Allows(release.Suspensions) || !a.MayFork() || s.clock.since(s.decided) < attendanceEvery {
 		return nil
 	}
-	step := t.Decide(s.clock.Steady(), s.now(), a.Log())
-	t.decided, t.stuck = s.clock.Steady(), step.Stuck
+	step := s.Decide(s.clock.Steady(), s.now(), a.Log())
+	s.decided, s.stuck = s.clock.Steady(), step.Stuck
 	switch {
 	case step.Lists:
-		t.decided = time.Time{} // a rescue may follow
+		s.decided = time.Time{} // a rescue may follow
 		s.tellListing(step.List)
 		return a.Stakes.DraftSuspensions(s.now(), step.List)
 	case step.Rescues:
 		s.log.Warn("the chain stands still for want of a quorum, so the anchor resets it", "suspended", len(a.Log().Suspended()))
 		return a.Draft(s.now(), anchor.Rescue())
-	case t.stuck != "" && s.clock.since(t.warned) > time.Minute:
-		t.warned = s.clock.Steady()
-		s.log.Warn("the anchor can't rescue the chain", "cause", t.stuck)
+	case s.stuck != "" && s.clock.since(s.warned) > time.Minute:
+		s.warned = s.clock.Steady()
+		s.log.Warn("the anchor can't rescue the chain", "cause", s.stuck)
 	}
 	return nil
 }
 
-func (s *Service) tellListing(list anchor.Suspensions) {
+func (s *suspending) tellListing(list anchor.Suspensions) {
 	log := s.authority.Log()
 	before := log.SuspendedAt(log.Registrations())
 	for _, listed := range list {
@@ -66,14 +67,14 @@ func (s *Service) tellListing(list anchor.Suspensions) {
 }
 
 // stuck says why a chain with no quorum is not rescued, or returns "".
-func (s *Service) stuck() string {
-	if s.turn == nil || s.state.Stage != Signing || s.isClosed() {
+func (m *member) stuck() string {
+	if m.turn == nil || m.state.Stage != Signing || m.isClosed() {
 		return ""
 	}
-	return s.turn.suspending.stuck
+	return m.turn.suspending.stuck
 }
 
 // lacksWitnesses holds back all that rests on the set of a rescue, or of a reset that changed the list.
-func (s *Service) lacksWitnesses() bool {
-	return s.state.Stage != Alone && !s.turn.suspending.Witnessed(s.authority.Log())
+func (s *suspending) lacksWitnesses() bool {
+	return s.state.Stage != Alone && !s.Witnessed(s.authority.Log())
 }

@@ -25,7 +25,7 @@ func HashToken(token string) chain.Hash { return sha256.Sum256([]byte(strings.Tr
 func isYoung(token string) bool { return strings.HasPrefix(strings.TrimSpace(token), youngToken) }
 
 // token keeps a member whose home was made with another token from revoking the operator's, when it comes to lead.
-func (s *Service) token() authority.Token {
+func (s *seating) token() authority.Token {
 	if len(s.roster.Seats) > 1 {
 		return s.operator.Shared()
 	}
@@ -33,18 +33,18 @@ func (s *Service) token() authority.Token {
 }
 
 // mustTakeToken is mustSign for a call that a token allows. Only a whole log can say that the token is still good.
-func (s *Service) mustTakeToken() error {
-	if err := s.mustSign(); err != nil {
+func (m *member) mustTakeToken() error {
+	if err := m.mustSign(); err != nil {
 		return err
 	}
-	if s.token().RevokedBy(s.authority.Log()) {
+	if m.seating.token().RevokedBy(m.authority.Log()) {
 		return ErrRevoked
 	}
 	return nil
 }
 
 // tokenHolders returns the log's, with what the leader has seen since, and reports whether that is more.
-func (s *Service) tokenHolders() (holders authority.TokenHolders, isMore bool) {
+func (s *seating) tokenHolders() (holders authority.TokenHolders, isMore bool) {
 	holders = s.authority.TokenHolders()
 	for _, seat := range s.publishedRoster().Seats {
 		isMore = (!s.lacksMembers() && !s.roster.Has(seat.Name) && holders.Leave(seat.Name)) || isMore
@@ -53,7 +53,7 @@ func (s *Service) tokenHolders() (holders authority.TokenHolders, isMore bool) {
 }
 
 // checkTokenStayed keeps a new key from passing for the end of a removed member's home, while the token there still works.
-func (s *Service) checkTokenStayed() error {
+func (s *seating) checkTokenStayed() error {
 	if holders, _ := s.tokenHolders(); len(holders.Left) > 0 {
 		return fmt.Errorf("%s has left the group, and its home may hold the present operator's token, which a new key does not revoke; replace that token first", strings.Join(holders.Left, ", "))
 	}

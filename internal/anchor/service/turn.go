@@ -28,11 +28,9 @@ type turn struct {
 	// call is the roll call. After its end, it goes on counting the validators that hold another history.
 	call       *call
 	readers    readers
-	noted      noted
+	notary     notary
 	suspending suspending
 	vigil      vigil
-	// nextNotice is the earliest that another plain notice may be signed.
-	nextNotice time.Time
 	copying    copying
 	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
 	outranked chain.Hash
@@ -75,11 +73,14 @@ func last(tell func()) step {
 
 // Lead implements group.Machine.
 func (s *Service) Lead(id group.Turn) error {
-	s.turn = &turn{id: id, began: s.clock.Steady(), call: s.newCall(), readers: newReaders(s.clock, s.authority)}
+	s.turn = &turn{
+		id: id, began: s.clock.Steady(), call: s.newCall(), readers: newReaders(s.clock, s.authority),
+		notary: notary{member: s.member}, suspending: suspending{member: s.member},
+	}
 	if s.turn.inherited = s.state.Stage.Signs(); s.turn.inherited {
 		s.authority.TakeOver(s.now())
 	}
-	s.recountSavers()
+	s.turn.notary.recountSavers()
 	s.advance()
 	return nil
 }
@@ -140,7 +141,7 @@ func (s *Service) advance() {
 		}
 	}
 	if s.turn != nil {
-		s.signPlain()
+		s.turn.notary.signPlain()
 	}
 }
 
@@ -171,7 +172,7 @@ func (s *Service) landed(c *command) {
 	case c.Stage.Signs() && len(c.Change.Entries) > 0:
 		s.beginSigning()
 	}
-	s.recountSavers()
+	s.turn.notary.recountSavers()
 	s.tellConfirmed()
 	task := t.inFlight
 	t.inFlight, t.landedAt = nil, s.clock.Steady()
@@ -191,7 +192,7 @@ func (s *Service) due() *command {
 	case s.state.Stage == Calling && !s.isRollOf(s.rollKey(), s.state.Roll):
 		return s.callRoll()
 	case s.state.Stage == Calling:
-		return s.goOnCalling()
+		return s.turn.call.goOnCalling()
 	case s.isClosed():
 		return s.goOnClosed()
 	}
@@ -203,7 +204,7 @@ func (s *Service) due() *command {
 
 func (s *Service) goOnSigning() *command {
 	a, now := s.authority, s.now()
-	if change := s.draftBeginning(); change != nil {
+	if change := s.enactor.draftBeginning(); change != nil {
 		return commandFor(change)
 	}
 	if change := a.DraftHandover(now); change != nil {
@@ -213,12 +214,12 @@ func (s *Service) goOnSigning() *command {
 	if s.turn.wake = wake; change != nil {
 		return commandFor(change)
 	}
-	s.signPlain()
-	if change := s.draftFinal(); change != nil {
+	s.turn.notary.signPlain()
+	if change := s.turn.notary.draftFinal(); change != nil {
 		return commandFor(change)
 	}
-	if s.token().IsNewTo(a.Log()) {
-		return commandFor(a.DraftStart(now, s.token(), s.state.Roll))
+	if s.seating.token().IsNewTo(a.Log()) {
+		return commandFor(a.DraftStart(now, s.seating.token(), s.state.Roll))
 	}
 	if set := s.Signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
@@ -231,13 +232,13 @@ func (s *Service) goOnSigning() *command {
 	if change := s.draftConfirmation(); change != nil {
 		return commandFor(change)
 	}
-	if change := s.draftRules(); change != nil {
+	if change := s.enactor.draftRules(); change != nil {
 		return commandFor(change)
 	}
-	if change := s.draftSuspension(); change != nil {
+	if change := s.turn.suspending.draftSuspension(); change != nil {
 		return commandFor(change)
 	}
-	s.watchCopying()
+	s.seating.watchCopying()
 	if change := s.draftOvertime(); change != nil {
 		return commandFor(change)
 	}
@@ -245,7 +246,7 @@ func (s *Service) goOnSigning() *command {
 	if a.Log().Registrations() > a.Log().Required() && s.clock.since(s.turn.landedAt) >= idleTick {
 		return commandFor(a.Draft(now))
 	}
-	return commandFor(s.draftRoster())
+	return commandFor(s.seating.draftRoster())
 }
 
 // busyOvertimeStep leaves calls their turns, on a disk so slow that another second has passed whenever a command lands.
@@ -253,7 +254,7 @@ const busyOvertimeStep = 4 * time.Second
 
 func (s *Service) draftOvertime() *authority.Change {
 	switch {
-	case len(s.roster.Seats) > 1:
+	case len(s.seating.roster.Seats) > 1:
 		return nil
 	case s.clock.since(s.turn.landedAt) < idleTick:
 		return s.authority.DraftOvertime(s.now(), busyOvertimeStep)
@@ -267,7 +268,7 @@ func (s *Service) tell(before *anchor.Log) {
 	if !s.state.Stage.Signs() {
 		return
 	}
-	s.tellRules(before)
+	s.enactor.tellRules(before)
 	if checkpoint := log.Checkpoint(); checkpoint.Fork != before.Checkpoint().Fork {
 		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
 	}

@@ -55,11 +55,11 @@ type standing struct {
 func (s *Service) View() *View {
 	a, log := s.authority, s.authority.Log()
 	now := standing{
-		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: cmp.Or(s.stalled(), s.stuck()), Revoked: s.token().RevokedBy(log),
+		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: cmp.Or(s.stalled(), s.stuck()), Revoked: s.seating.token().RevokedBy(log),
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Proofs.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		lostReset: s.lostReset(), lostClosing: s.ownLostClosing(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
+		lostReset: s.notes.lostReset(), lostClosing: s.notes.ownLostClosing(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
 	notices := a.Proofs.Notices()
 	if len(notices) > 0 {

@@ -125,7 +125,7 @@ func (c *anchorClient) prove(run []chain.Certificate, custodians []anchor.Custod
 
 func (c *anchorClient) request(r authority.Request) {
 	c.call(func(m *anchorMember, reply func(func())) {
-		m.life.Request(r, func(error) { reply(func() {}) })
+		m.life.Desk().Request(r, func(error) { reply(func() {}) })
 	}, func(error) {}) // the node asks again
 }
 
@@ -158,7 +158,7 @@ func (c *anchorClient) head(challenge chain.Hash, done func(anchor.Head), failed
 // register posts in its own time, so a leader may fail with the registration in flight.
 func (c *anchorClient) register(r chain.Registration) {
 	c.call(func(m *anchorMember, reply func(func())) {
-		m.life.Register([]chain.Registration{r}, func(replies []remote.Reply, err error) {
+		m.life.Desk().Register([]chain.Registration{r}, func(replies []remote.Reply, err error) {
 			reply(func() {
 				if err == nil && replies[0].Posted != nil {
 					c.g.checkAcknowledged(r, replies[0].Posted)
@@ -184,7 +184,7 @@ func (g *anchorGroup) registerNow(r chain.Registration) {
 	}
 	answered := false
 	leader.do(func(life *memberLife) {
-		life.Register([]chain.Registration{r}, func([]remote.Reply, error) { answered = true })
+		life.Desk().Register([]chain.Registration{r}, func([]remote.Reply, error) { answered = true })
 	})
 	g.hurry(func() bool { return answered })
 }

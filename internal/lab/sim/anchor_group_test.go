@@ -117,7 +117,7 @@ func TestADeposedLeaderSignsNothing(t *testing.T) {
 		w.expect(old.life.View().Leads, "it knows that it was deposed")
 		old.do(func(life *memberLife) {
 			life.Fresh(func(err error) { refusals = append(refusals, err) })
-			life.Register([]chain.Registration{r}, func(_ []remote.Reply, err error) { refusals = append(refusals, err) })
+			life.Desk().Register([]chain.Registration{r}, func(_ []remote.Reply, err error) { refusals = append(refusals, err) })
 		})
 		w.runFor(2 * w.plan.epoch)
 		w.expect(slices.Equal(refusals, []error{service.ErrNotLeading, service.ErrNotLeading}) && old.life.Length() == held, "it answered %v", refusals)

@@ -20,7 +20,7 @@ func TestNoRefusalIsFinalWhileAMemberMayRunTheLastRelease(t *testing.T) {
 		gets := func(want api.Code) {
 			w.runFor(5 * time.Second)
 			var answer error
-			g.leader().do(func(life *memberLife) { life.Instruct(deposit, func(_ api.Claimed, err error) { answer = err }) })
+			g.leader().do(func(life *memberLife) { life.Desk().Instruct(deposit, func(_ api.Claimed, err error) { answer = err }) })
 			w.within(commitLimit, "the deposit is answered", func() bool { return answer != nil })
 			w.expect(service.HasCode(answer, want), "got %v, want %s", answer, want)
 		}

@@ -112,7 +112,7 @@ func TestALagThatWasSetLastOutlivesAPowerCut(t *testing.T) {
 	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
 		reader, isSet := chain.Key{1}, false
 		g.leader().do(func(life *memberLife) {
-			life.SetFaults(&remote.Faults{Lag: map[chain.Key]time.Duration{reader: time.Second}}, func(err error) { isSet = err == nil })
+			life.Desk().SetFaults(&remote.Faults{Lag: map[chain.Key]time.Duration{reader: time.Second}}, func(err error) { isSet = err == nil })
 		})
 		w.within(commitLimit, "the lag is set", func() bool { return isSet })
 		g.cutPower()

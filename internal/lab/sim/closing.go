@@ -215,7 +215,7 @@ func (w *world) claimAll(claims []*tx.Claim) {
 		var send func()
 		send = func() {
 			(&anchorClient{g, w.dice.IntN(len(g.members))}).call(func(m *anchorMember, reply func(func())) {
-				m.life.PayOut(checked, func(paid api.PaidOut, err error) {
+				m.life.Desk().PayOut(checked, func(paid api.PaidOut, err error) {
 					reply(func() {
 						if err != nil {
 							w.after(retryAnchor, send)
@@ -247,7 +247,7 @@ func (w *world) claimAll(claims []*tx.Claim) {
 func (w *world) followPayouts() {
 	closing := &w.model.closing
 	for leader := w.group.leader(); leader != nil; {
-		page, err := leader.life.Payouts(closing.cursor, 3)
+		page, err := leader.life.Desk().Payouts(closing.cursor, 3)
 		if err != nil || len(page.Payouts) == 0 {
 			return
 		}
@@ -265,7 +265,7 @@ func (w *world) demandEmptyEscrow(unowned uint64) {
 		sum += amount
 	}
 	leader := w.group.leader()
-	books, err := leader.life.Escrow()
+	books, err := leader.life.Desk().Escrow()
 	if w.must(err); sum != closing.balance || books.Closed.Balance != sum || books.PaidOut+unowned != sum {
 		w.fail(checkBooks, "the payouts and %d that nobody owns add up to %d of %d, and the anchor has %+v", unowned, sum, closing.balance, books)
 	}

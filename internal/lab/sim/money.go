@@ -27,7 +27,7 @@ func (w *world) switchEscrowOn(maxOutflow uint64) {
 func (w *world) instruct(i authority.Instruction, answered func(api.Claimed, error)) {
 	client := &anchorClient{w.group, w.dice.IntN(len(w.group.members))}
 	client.call(func(m *anchorMember, reply func(func())) {
-		m.life.Instruct(i, func(claimed api.Claimed, err error) {
+		m.life.Desk().Instruct(i, func(claimed api.Claimed, err error) {
 			reply(func() {
 				if err != nil {
 					w.note("movement refused", err)

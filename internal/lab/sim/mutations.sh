@@ -153,7 +153,7 @@ mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if f
 directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
 
 # Without the hand-back of notices.
-mutate internal/anchor/service/rollcall.go 'if call.LacksWord(SavedBy(h)) {' 'if false {'
+mutate internal/anchor/service/rollcall.go 'if c.LacksWord(SavedBy(h)) {' 'if false {'
 directed TestRestoresThatLoseEntriesKeepEveryFinalBlock 'anchored blocks stay'
 
 # Without the hand-back of commits.
@@ -165,7 +165,7 @@ mutate internal/anchor/authority/epochs.go 'return now.Add(d.timing.overrun)' 'r
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
 # Without the wait for a quorum to save a change of rules.
-mutate internal/anchor/service/enacting.go 'case s.savedByQuorum() <= last.Index:' 'case false:'
+mutate internal/anchor/service/enacting.go 'case en.savedByQuorum() <= last.Index:' 'case false:'
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
 # Without the promise of the next epoch's length.
@@ -221,7 +221,7 @@ mutate internal/payments/ledger/execute.go '!mixed.holds(i, e.effect)' 'false'
 random "a transaction's entries explain its balances" -transactions
 
 # Without the wait for a rescue's witnesses.
-mutate internal/anchor/service/notices.go ' || s.lacksWitnesses() {' ' {'
+mutate internal/anchor/service/notices.go ' || n.turn.suspending.lacksWitnesses() {' ' {'
 directed TestNoBlockOfARescueIsFinalUntilItHasWitnesses 'the script'
 
 # Without a forced withdrawal's yielding to a reset, or the voters' check that there was one.

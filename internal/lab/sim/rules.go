@@ -49,18 +49,18 @@ func (w *world) callRules(call func(life *memberLife, done func(api.Rules, error
 
 func (w *world) proposeRules(set chain.Settings, notice time.Duration) {
 	w.callRules(func(life *memberLife, done func(api.Rules, error)) {
-		life.ProposeRules(remote.RuleProposal{Set: set, NoticeMS: notice.Milliseconds()}, done)
+		life.Desk().ProposeRules(remote.RuleProposal{Set: set, NoticeMS: notice.Milliseconds()}, done)
 	})
 }
 
 func (w *world) approveRules(id chain.Hash, n *node) {
 	approval := remote.RuleApproval{ID: id, Approval: chain.Approve(id, n.key)}
 	w.model.rules.consents = append(w.model.rules.consents, consent{id, n.id})
-	w.callRules(func(life *memberLife, done func(api.Rules, error)) { life.ApproveRules(approval, done) })
+	w.callRules(func(life *memberLife, done func(api.Rules, error)) { life.Desk().ApproveRules(approval, done) })
 }
 
 func (w *world) withdrawRules(id chain.Hash) {
-	w.callRules(func(life *memberLife, done func(api.Rules, error)) { life.WithdrawRules(id, done) })
+	w.callRules(func(life *memberLife, done func(api.Rules, error)) { life.Desk().WithdrawRules(id, done) })
 }
 
 // keepChangingRules plays the operators of the anchor and of the validators, until it is stopped.
