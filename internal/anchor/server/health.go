@@ -92,7 +92,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 }
 
 // routeHealth serves outside the limit on requests, and takes no lock, so that a member that is busy or whose disk hangs can still be watched.
-func (s *server) routeHealth(mux *http.ServeMux) {
+func (s *server) routeHealth(mux router) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(remote.RoleHeader, string(s.reign.Load().Role))

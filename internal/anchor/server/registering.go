@@ -59,7 +59,9 @@ func (s *server) register(ctx context.Context, registrations []chain.Registratio
 }
 
 func (s *server) registerGranted(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
-	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Desk().RegisterGranted(registrations, done) })
+	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) {
+		s.Desk().RegisterGranted(registrations, done)
+	})
 }
 
 func (s *server) getRegistration(r *http.Request) (any, error) {

@@ -5,6 +5,7 @@ package server
 import (
 	"cmp"
 	"context"
+	_ "embed"
 	"errors"
 	"io"
 	stdlog "log"
@@ -251,6 +252,20 @@ const (
 
 func (s *server) routes(from origin) http.Handler {
 	mux := http.NewServeMux()
+	s.route(mux, from)
+	return mux
+}
+
+// A router is an http.ServeMux.
+type router interface {
+	Handle(pattern string, handler http.Handler)
+	HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request))
+}
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+func (s *server) route(mux router, from origin) {
 	for _, route := range []struct {
 		method, path string
 		handle       handler
@@ -296,10 +311,14 @@ func (s *server) routes(from origin) http.Handler {
 	mux.HandleFunc("POST "+remote.LinePath, s.serveLine)
 	mux.Handle(live.Path, s.group)
 	s.routeHealth(mux)
+	mux.HandleFunc("GET /openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		beginAnswer(w)
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI)
+	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, api.Refuse(api.CodeNotFound, "the anchor has no path %.80q; try /v1/status", r.URL.Path))
 	})
-	return mux
 }
 
 // answer has the leader handle a call.

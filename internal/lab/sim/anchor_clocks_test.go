@@ -44,7 +44,9 @@ func TestNoDateBindsMoneyUntilMostClocksAgree(t *testing.T) {
 				each(w.nodes, func(n *node) { w.approveRules(w.anchor.authority.Log().Proposal().ID, n) })
 				var refusal error
 				deposit := must.Get(authority.CheckDeposit(api.Deposit{ID: "1", To: w.wallets.keys[0].Public(), Amount: 1}))
-				wild.do(func(life *memberLife) { life.Desk().Instruct(deposit, func(_ api.Claimed, err error) { refusal = err }) })
+				wild.do(func(life *memberLife) {
+					life.Desk().Instruct(deposit, func(_ api.Claimed, err error) { refusal = err })
+				})
 				w.expect(refusal != nil, "the escrow took a movement by one clock")
 				w.runFor(10 * time.Second)
 				w.expect(w.counts["rules-enacted"] == enacted, "a change was enacted by one clock")
