@@ -22,29 +22,41 @@ import (
 )
 
 type root struct {
-	Demo     demoCommand     `cmd:"" help:"Start a small cluster, pay, force a reset and check the promises."`
-	Devnet   devnetCommand   `cmd:"" help:"Run a cluster on this machine until Ctrl-C."`
-	Scenario scenarioCommand `cmd:"" help:"Run a scenario of faults on real processes, and check it."`
-	Testnet  testnetCommand  `cmd:"" help:"Write the genesis file and homes of a test chain for a list of hosts."`
-	Launch   launchCommand   `cmd:"" help:"Launch a real chain, with no private key ever shared."`
-	Init     initCommand     `cmd:"" help:"Make the home of a new node for an existing chain."`
-	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
-	Signer   signerCommand   `cmd:"" help:"Keep a validator's key in a process of its own, and set that up."`
-	Anchor   anchorCommand   `cmd:"" help:"Run a member of the anchor."`
-	Group    groupCommand    `cmd:"" help:"Show, add, replace and remove the anchor's members."`
-	APIKey   apikeyCommand   `cmd:"" name:"apikey" help:"List, add and remove the API keys of a node or a member of the anchor."`
-	Register registerCommand `cmd:"" help:"Join, leave or change stake."`
-	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
-	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`
-	Rules    rulesCommand    `cmd:"" help:"Show the rules, and propose, approve or withdraw a change of them."`
-	Deposit  depositCommand  `cmd:"" help:"As the anchor's operator, credit an account with money that has come into the escrow."`
-	Escrow   escrowCommands  `cmd:"" help:"Show the escrow's books, or write the proofs for a closed chain's claims."`
-	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
-	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, withdraw, and show balances, receipts and history."`
-	Export   exportCommand   `cmd:"" help:"Copy all final postings to Parquet files or PostgreSQL, each exactly once."`
-	Load     loadCommand     `cmd:"" help:"Send open-loop load to a running cluster, and record what its clients are told."`
-	Check    checkCommand    `cmd:"" help:"Check the record of a load against the promises, and report its waits."`
-	Version  versionCommand  `cmd:"" help:"Print the version."`
+	Demo    demoCommand    `cmd:"" group:"try" help:"Start a small cluster, pay, force a reset and check the promises."`
+	Devnet  devnetCommand  `cmd:"" group:"try" help:"Run a cluster on this machine until Ctrl-C."`
+	Version versionCommand `cmd:"" group:"try" help:"Print the version."`
+
+	Wallet walletCommand `cmd:"" group:"pay" help:"Make a key, pay, withdraw, and show balances, receipts and history."`
+	Export exportCommand `cmd:"" group:"pay" help:"Copy all final postings to Parquet files or PostgreSQL, each exactly once."`
+
+	Init     initCommand     `cmd:"" group:"node" help:"Make the home of a new node for an existing chain."`
+	Node     nodeCommand     `cmd:"" group:"node" help:"Run a validator or a follower."`
+	Status   statusCommand   `cmd:"" group:"node" help:"Show a node's health, and warn of a coming reset."`
+	Register registerCommand `cmd:"" group:"node" help:"Join, leave or change stake."`
+	Signer   signerCommand   `cmd:"" group:"node" help:"Keep a validator's key in a process of its own, and set that up."`
+	APIKey   apikeyCommand   `cmd:"" group:"node" name:"apikey" help:"List, add and remove the API keys of a node or a member of the anchor."`
+
+	Launch  launchCommand  `cmd:"" group:"chain" help:"Launch a real chain, with no private key ever shared."`
+	Anchor  anchorCommand  `cmd:"" group:"chain" help:"Run a member of the anchor."`
+	Group   groupCommand   `cmd:"" group:"chain" help:"Show, add, replace and remove the anchor's members."`
+	Admit   admitCommand   `cmd:"" group:"chain" help:"As the anchor's operator, make the token with which one key can register."`
+	Remove  removeCommand  `cmd:"" group:"chain" help:"As the anchor's operator, remove a lost or hostile key for good."`
+	Rules   rulesCommand   `cmd:"" group:"chain" help:"Show the rules, and propose, approve or withdraw a change of them."`
+	Deposit depositCommand `cmd:"" group:"chain" help:"As the anchor's operator, credit an account with money that has come into the escrow."`
+	Escrow  escrowCommands `cmd:"" group:"chain" help:"Show the escrow's books, or write the proofs for a closed chain's claims."`
+
+	Testnet  testnetCommand  `cmd:"" group:"rigs" help:"Write the genesis file and homes of a test chain for a list of hosts."`
+	Scenario scenarioCommand `cmd:"" group:"rigs" help:"Run a scenario of faults on real processes, and check it."`
+	Load     loadCommand     `cmd:"" group:"rigs" help:"Send open-loop load to a running cluster, and record what its clients are told."`
+	Check    checkCommand    `cmd:"" group:"rigs" help:"Check the record of a load against the promises, and report its waits."`
+}
+
+var commandGroups = kong.Groups{
+	"try":   "To begin:",
+	"pay":   "To pay and be paid:",
+	"node":  "To run a node:",
+	"chain": "To run a chain and its anchor:",
+	"rigs":  "Test rigs, never for real money:",
 }
 
 // Main runs the command that args name, and returns the exit status.
@@ -88,6 +100,7 @@ func newParser(ctx context.Context, commands *root) *kong.Kong {
 		kong.Vars{"block_interval": chain.DefaultBlockInterval.String()},
 		kong.Name("kestrel"),
 		kong.Description("The validator cluster behind the Harbor payments rollup."),
+		commandGroups,
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))...)
 }

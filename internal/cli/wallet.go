@@ -12,31 +12,35 @@ import (
 )
 
 type walletCommand struct {
-	New        walletNewCommand        `cmd:"" help:"Make a key file."`
-	Address    walletAddressCommand    `cmd:"" help:"Print a key file's address."`
-	Passphrase walletPassphraseCommand `cmd:"" help:"Set, change or remove a key file's passphrase."`
-	ID         walletIDCommand         `cmd:"" name:"id" help:"Print an ID for a new order. Store it with the debt, and repeats pay once."`
-	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
-	Withdraw   walletWithdrawCommand   `cmd:"" help:"Take money out of the chain, and have the anchor pay it once that is final."`
-	Claim      walletClaimCommand      `cmd:"" help:"Have the anchor pay out the final withdrawals to an address, or on a closed chain all of an account."`
-	Show       walletShowCommand       `cmd:"" help:"Show what has become of an order or a payroll."`
-	Pending    walletPendingCommand    `cmd:"" help:"List the orders whose outcome no command has printed, and the open payrolls."`
-	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
-	Rest       walletRestCommand       `cmd:"" help:"Correct a payroll: cancel it, and pay the rows of a new sheet that have not paid."`
-	Request    walletRequestCommand    `cmd:"" help:"Ask for a payment, by a link or a QR code."`
-	Checkout   walletCheckoutCommand   `cmd:"" help:"Pay a request's link. Run again, it pays nothing more."`
-	Await      walletAwaitCommand      `cmd:"" help:"Wait until a request is paid and final. It needs no key."`
-	Control    walletControlCommand    `cmd:"" help:"Hand an account over to other keys, such as any 2 of 3. Its address stays."`
-	Grant      walletGrantCommand      `cmd:"" help:"Make, end and list an account's grants: limits, subscriptions and holds."`
-	Pull       walletPullCommand       `cmd:"" help:"As a merchant, take a payment under a subscription."`
-	Capture    walletCaptureCommand    `cmd:"" help:"As a merchant, take a payment from a hold, and free the rest."`
-	Release    walletReleaseCommand    `cmd:"" help:"Give up a hold or another grant that your key has."`
-	Sign       walletSignCommand       `cmd:"" help:"Read a proposal in words, and approve it. It needs no network."`
-	Send       walletSendCommand       `cmd:"" help:"Send a proposal that has all its signatures. It needs no key."`
-	Migrate    walletMigrateCommand    `cmd:"" help:"Move a key on from an earlier release, so that none of its old debts pays again."`
-	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
-	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
-	History    walletHistoryCommand    `cmd:"" help:"List the payments to and from an account, newest first."`
+	New        walletNewCommand        `cmd:"" group:"Keys:" help:"Make a key file."`
+	Address    walletAddressCommand    `cmd:"" group:"Keys:" help:"Print a key file's address."`
+	Passphrase walletPassphraseCommand `cmd:"" group:"Keys:" help:"Set, change or remove a key file's passphrase."`
+	Migrate    walletMigrateCommand    `cmd:"" group:"Keys:" help:"Move a key on from an earlier release, so that none of its old debts pays again."`
+
+	ID       walletIDCommand       `cmd:"" group:"Paying:" name:"id" help:"Print an ID for a new order. Store it with the debt, and repeats pay once."`
+	Pay      walletPayCommand      `cmd:"" group:"Paying:" help:"Pay, and wait for a proven outcome."`
+	Checkout walletCheckoutCommand `cmd:"" group:"Paying:" help:"Pay a request's link. Run again, it pays nothing more."`
+	Show     walletShowCommand     `cmd:"" group:"Paying:" help:"Show what has become of an order or a payroll."`
+	Pending  walletPendingCommand  `cmd:"" group:"Paying:" help:"List the orders whose outcome no command has printed, and the open payrolls."`
+	Cancel   walletCancelCommand   `cmd:"" group:"Paying:" help:"Cancel orders, unless they pay first."`
+	Rest     walletRestCommand     `cmd:"" group:"Paying:" help:"Correct a payroll: cancel it, and pay the rows of a new sheet that have not paid."`
+
+	Balance walletBalanceCommand `cmd:"" group:"Being paid:" help:"Show an account's final and committed balances."`
+	History walletHistoryCommand `cmd:"" group:"Being paid:" help:"List the payments to and from an account, newest first."`
+	Receipt walletReceiptCommand `cmd:"" group:"Being paid:" help:"Show a payment's proven outcome."`
+	Request walletRequestCommand `cmd:"" group:"Being paid:" help:"Ask for a payment, by a link or a QR code."`
+	Await   walletAwaitCommand   `cmd:"" group:"Being paid:" help:"Wait until a request is paid and final. It needs no key."`
+
+	Control walletControlCommand `cmd:"" group:"Shared accounts and grants:" help:"Hand an account over to other keys, such as any 2 of 3. Its address stays."`
+	Grant   walletGrantCommand   `cmd:"" group:"Shared accounts and grants:" help:"Make, end and list an account's grants: limits, subscriptions and holds."`
+	Sign    walletSignCommand    `cmd:"" group:"Shared accounts and grants:" help:"Read a proposal in words, and approve it. It needs no network."`
+	Send    walletSendCommand    `cmd:"" group:"Shared accounts and grants:" help:"Send a proposal that has all its signatures. It needs no key."`
+	Pull    walletPullCommand    `cmd:"" group:"Shared accounts and grants:" help:"As a merchant, take a payment under a subscription."`
+	Capture walletCaptureCommand `cmd:"" group:"Shared accounts and grants:" help:"As a merchant, take a payment from a hold, and free the rest."`
+	Release walletReleaseCommand `cmd:"" group:"Shared accounts and grants:" help:"Give up a hold or another grant that your key has."`
+
+	Withdraw walletWithdrawCommand `cmd:"" group:"Money out:" help:"Take money out of the chain, and have the anchor pay it once that is final."`
+	Claim    walletClaimCommand    `cmd:"" group:"Money out:" help:"Have the anchor pay out the final withdrawals to an address, or on a closed chain all of an account."`
 }
 
 // walletFlags are those of every wallet command.
