@@ -6,20 +6,36 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Start here
 
-These twelve decisions shaped Kestrel most.
+Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then these decisions shaped Kestrel most.
+
+**A reset loses nothing.**
 
 1. [reset-and-carry](reset-and-carry.md): batches belong to no fork, so a reset has nothing to roll back.
-2. [carry-and-fallback](carry-and-fallback.md): a receipt outranks a timeout.
+2. [carry-and-fallback](carry-and-fallback.md): a receipt outranks a timeout. If the carry fails, [the replay](replay.md) follows from the ledger.
 3. [cold-joiners](cold-joiners.md): a joiner borrows the state, and the anchor demands custody.
-4. [rounds-without-gossip](rounds-without-gossip.md): rounds change by wishes, since gossip costs too much.
-5. [start-up-guard](start-up-guard.md): no node trusts its disk at a start.
-6. [keys](keys.md): the anchor ends three halts: a first start, lost signing records and a lost key.
-7. [owners](owners.md): each sender has one owner, so overload ends by itself, and [without a slow tail](the-slow-tail.md).
-8. [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA, on which the high rates rest.
-9. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
-10. [summaries](summaries.md): costs stay flat as the anchor's log ages.
-11. [orders-in-the-ledger](orders-in-the-ledger.md): the ledger pays each order once.
-12. [halts](halts.md): how a few could stop the chain, and why the simulator had missed it.
+
+**A fault costs time, and never a right answer.**
+
+4. [start-up-guard](start-up-guard.md): no node trusts its disk at a start, and [nor does a member of the anchor](anchor-group.md).
+5. [keys](keys.md): the anchor ends three halts: a first start, lost signing records and a lost key.
+6. [suspension](suspension.md): the chain outlives dead stake, while any two quorums still share a third.
+7. [orders-in-the-ledger](orders-in-the-ledger.md): the ledger pays each order once, so [a wallet keeps nothing](thin-wallet.md).
+8. [halts](halts.md): how a few could stop the chain, and why the simulator had missed it.
+
+**A payment is final in about half a second.**
+
+9. [where-the-time-goes](where-the-time-goes.md): a payment's wait among 150, phase by phase, beside its limit.
+10. [rounds-without-gossip](rounds-without-gossip.md): rounds change by wishes, since gossip costs too much.
+11. [fast-blocks](fast-blocks.md): a block comes as soon as payments wait, and [its votes follow distance](tracks.md).
+12. [commits-for-notices](commits-for-notices.md): a saved commit spares the anchor a round trip.
+13. [silence](silence.md): the wait for a validator that says nothing is short, and rounds stay long.
+
+**Rates are high, and costs stay flat.**
+
+14. [owners](owners.md): each sender has one owner, so overload ends by itself, and [without a slow tail](the-slow-tail.md).
+15. [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA, on which the high rates rest.
+16. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
+17. [summaries](summaries.md): costs stay flat as the anchor's log ages.
 
 ## The anchor
 
@@ -257,7 +273,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [secrets-and-disk-leads](secrets-and-disk-leads.md): leads on secrets and disks that led to no change.
 - [traces](traces.md): a short roll call after a plain restart.
 - [what-a-wallet-cannot-tell](what-a-wallet-cannot-tell.md): what a wallet can't tell.
-- [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.
+- [what-the-fixes-cost](what-the-fixes-cost.md): what the fixes for `3a79a525` cost.
 - [closing-audit](closing-audit.md): the checks after the last fixes.
 - [limits-of-the-design](limits-of-the-design.md): why each limit in the known issues stays.
 - [a-shorter-manual](a-shorter-manual.md): what left the manual, and where it went.

@@ -1,4 +1,4 @@
-# The audit after the round's last fixes
+# The audit after the last fixes for `3a79a525`
 
 All of this ran on one machine of 32 cores, beside other work. One fix came later: [a kill between a proof and its block](bugs/kill-between-a-proof-and-its-block.md). Only the last row, and the reruns below, have it.
 
@@ -7,7 +7,7 @@ All of this ran on one machine of 32 cores, beside other work. One fix came late
 | A tester's record of clients' requests under faults, with three upgrades from `babb51e` under load | `1639898` | 13 parts passed, with about 9 million checks. The tester was a model that had not written the code. [Its results](../internal/lab/openbug/testdata/closing/RESULTS.md) list the promises that it left out. |
 | `audit/run`, with the new seed 572606126 | `1639898` | Passed, through 15 resets |
 | The 110 scripts of earlier rounds, with [the patch](outdated-scripts/README.md) | `4bf387b` | 105 passed. The other five passed through `former-defaults`. |
-| The 146 scripts of this round, with the patch | `4bf387b` | 132 passed, and 11 more through `former-defaults`. |
+| The 146 newest scripts, with the patch | `4bf387b` | 132 passed, and 11 more through `former-defaults`. |
 | The adapted copies of the last three | `6a4f30a` | All passed. The original `cancel-elsewhere-stops-another-payroll` still says that its bug shows, since a run now sends no row before its seal is final. |
 
 Each script ran once, and without `--control`. Most of those that needed `former-defaults` ran at `6a4f30a`. The fixers ran the lists of the anchor, resets and disks with their controls, at earlier commits. One control of the anchor's did not pass.

@@ -4,7 +4,7 @@
 
 **The options.**
 
-1. Mend each wallet's own rules. That is what the last round did, and they drifted.
+1. Mend each wallet's own rules. That had been done before, and they drifted.
 2. One function from a whole book and a raw proof to a ruling. The books differ in shape: Go has one log with a register, and TypeScript a text for each order. Shared cases would need a third format, and a reader for it in each wallet. This was not built.
 3. One function from a few facts to a verdict. Each wallet gathers the facts from its own book and proof.
 

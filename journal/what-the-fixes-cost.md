@@ -1,4 +1,4 @@
-# What the round of fixes costs
+# What the fixes for `3a79a525` cost
 
 We ran four of `bench/scenarios/` at `babb51e` and at `3d1ea5b`, in turn, three times each. The four ran side by side on one quiet machine, with eight cores of an AMD EPYC each. Times are in seconds.
 
