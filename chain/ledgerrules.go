@@ -87,11 +87,6 @@ func (r LedgerRules) PaysFeesTo(address Key) bool {
 	return address == r.FeeAccount && r.Charge(PaidOpening) > 0
 }
 
-// Dearer reports whether some payment costs more under these rules than under those before.
-func (r LedgerRules) Dearer(before LedgerRules) bool {
-	return r.Fee > before.Fee || r.Fee+r.OpeningFee > before.Fee+before.OpeningFee
-}
-
 // A LedgerChange is a change of the ledger's rules that the anchor's log has enacted.
 type LedgerChange struct {
 	// Number is at least 1, and rises from each change to the next.

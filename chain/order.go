@@ -114,14 +114,7 @@ func Conversion(payer Key, next, since uint64) Payment {
 	return p
 }
 
-// Memo returns an unsigned payment whose only effect is its record. No balance covers it, so it fails, and costs no fee.
-func Memo(payer Key, key OrderKey, reference, since uint64) Payment {
-	p := OrderPayment(KindOrder, payer, key, since)
-	p.Amount, p.Reference = math.MaxUint64, reference
-	return p
-}
-
-// IsMemo reports whether the payment is a Memo.
+// IsMemo reports that an earlier release's wallet made the payment only for its record. No balance covers it, so it failed, and cost no fee.
 func (p *Payment) IsMemo() bool {
 	return p.Kind() == KindOrder && p.To == p.From && p.Amount == math.MaxUint64
 }

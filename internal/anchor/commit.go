@@ -44,7 +44,7 @@ func (l *Log) LenForCommit(block chain.Header) uint64 {
 	if first == len(l.anchored) {
 		return 0
 	}
-	least := max(l.First(), l.lastTurningPoint(), l.LastRuleStep(), foundingIndex) // the last two may have switched the protocol on
+	least := max(l.First(), l.lastTurningPoint(), l.Rulebook().LastStep(), foundingIndex) // the last two may have switched the protocol on
 	if proof := l.ProofOf(l.anchored[first].Height); proof != nil {
 		least = max(least, proof.Index)
 	}

@@ -96,20 +96,20 @@ type ledgerStep struct {
 // ledgerSteps only ever grows with the log, since batches are checked against it. The ledger takes only rising numbers,
 // so an enactment that is overtaken gets a second step, after that of the one which overtook it.
 // So many of the first enactments count as repairs of nothing.
-func (l *Log) ledgerSteps(ignored uint64) (steps []ledgerStep) {
+func (b Rulebook) ledgerSteps(ignored uint64) (steps []ledgerStep) {
 	var queue ledgerQueue
 	var number uint64
 	newest := map[*Enactment]int{}
-	for i := range l.book.Enacted {
-		if !l.book.changesLedger(l.genesis, i) {
+	for i := range b.book.Enacted {
+		if !b.book.changesLedger(b.genesis, i) {
 			continue
 		}
 		var place int
-		e := &l.book.Enacted[i]
+		e := &b.book.Enacted[i]
 		for queue, place = queue.with(e); place < len(queue); place++ {
 			rules := e.Rules.LedgerRules
 			if place+1 < len(queue) {
-				rules = l.book.ledgerRulesAfter(l.genesis, queue[:place+1])
+				rules = b.book.ledgerRulesAfter(b.genesis, queue[:place+1])
 			}
 			number, newest[queue[place]] = max(number+1, e.Number), len(steps)
 			steps = append(steps, ledgerStep{chain.LedgerChange{Number: number, Date: queue[place].Date, Rules: rules}, queue[place], true})
@@ -119,7 +119,7 @@ func (l *Log) ledgerSteps(ignored uint64) (steps []ledgerStep) {
 	for place, e := range queue {
 		repair := e.MendedBy
 		if e.Begun == 0 {
-			repair = queue.lastOf(slices.DeleteFunc(l.RepairsOf(e, l.Time()), func(r Enactment) bool { return r.Number <= ignored }))
+			repair = queue.lastOf(slices.DeleteFunc(b.RepairsOf(e, b.time), func(r Enactment) bool { return r.Number <= ignored }))
 		}
 		if repair > ignored {
 			mendedAt = max(mendedAt, queue.placeOf(repair))
@@ -132,8 +132,8 @@ func (l *Log) ledgerSteps(ignored uint64) (steps []ledgerStep) {
 // LedgerChanges returns all that the enactments let a batch make, and counts those up to the last that has begun.
 // A fresh batch may make only one that has begun. Older batches are checked against them all, since a restore may
 // lose the entry that began a change, but then never the enactment.
-func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
-	for i, step := range l.ledgerSteps(0) {
+func (b Rulebook) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
+	for i, step := range b.ledgerSteps(0) {
 		enacted = append(enacted, step.LedgerChange)
 		// A change that was mended in time begins together with its repair, so that no payment comes between them.
 		if step.of.Begun > 0 && !step.passedOver {
@@ -144,8 +144,8 @@ func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
 }
 
 // PassedOver returns those of the LedgerChanges that no fresh batch may make.
-func (l *Log) PassedOver() (changes []chain.LedgerChange) {
-	for _, step := range l.ledgerSteps(0) {
+func (b Rulebook) PassedOver() (changes []chain.LedgerChange) {
+	for _, step := range b.ledgerSteps(0) {
 		if step.passedOver {
 			changes = append(changes, step.LedgerChange)
 		}
@@ -155,8 +155,8 @@ func (l *Log) PassedOver() (changes []chain.LedgerChange) {
 
 // ChangesForWallets returns those of the LedgerChanges that may apply. Wallets want two nodes to give the same list,
 // so it heeds no repair that the release before may have read or summarized.
-func (l *Log) ChangesForWallets() (changes []chain.LedgerChange) {
-	for _, step := range l.ledgerSteps(l.book.enactedBeforeOvertaking()) {
+func (b Rulebook) ChangesForWallets() (changes []chain.LedgerChange) {
+	for _, step := range b.ledgerSteps(b.book.enactedBeforeOvertaking()) {
 		if !step.passedOver {
 			changes = append(changes, step.LedgerChange)
 		}

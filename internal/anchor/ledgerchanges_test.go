@@ -31,7 +31,7 @@ func TestWalletsAreToldNoFeeThatCanNeverApply(t *testing.T) {
 	c.Enact(log, start, chain.Settings{"fee": "90"}, 10*time.Minute)
 	c.Enact(log, start, chain.Settings{"new_accounts": "2000"}, 11*time.Minute)
 	c.Enact(log, start, chain.Settings{"fee": "1"}, time.Minute)
-	told := log.ChangesForWallets()
+	told := log.Rulebook().ChangesForWallets()
 	if len(told) != 3 || slices.ContainsFunc(told, func(change chain.LedgerChange) bool { return change.Rules.Fee != 1 }) {
 		t.Errorf("wallets are told %+v", told)
 	}
@@ -49,14 +49,14 @@ func TestTheLedgersChangesBeginAtTheirOwnDates(t *testing.T) {
 			if name := []string{"fee", "opening_fee", "max_batch"}[dice.IntN(3)]; minute < 20 {
 				c.Enact(log, now, chain.Settings{name: fmt.Sprint(1 + dice.IntN(3))}, time.Duration(dice.IntN(10))*time.Minute)
 			}
-			told := log.ChangesForWallets()
-			for due := log.RulesDue(now); len(due) > 0; due = log.RulesDue(now) {
+			told := log.Rulebook().ChangesForWallets()
+			for due := log.Rulebook().Due(now); len(due) > 0; due = log.Rulebook().Due(now) {
 				c.Write(log, now, anchor.RuleStep{ID: due[0].ID}.Entry(anchor.RulesBegun))
 			}
-			if slices.ContainsFunc(log.RulesToCome(), func(e anchor.Enactment) bool { return e.Asked > 0 || e.Date <= now }) {
+			if slices.ContainsFunc(log.Rulebook().ToCome(), func(e anchor.Enactment) bool { return e.Asked > 0 || e.Date <= now }) {
 				t.Fatalf("seed %d, minute %d: a change waits past its date", seed, minute)
 			}
-			changes, begun := log.LedgerChanges()
+			changes, begun := log.Rulebook().LedgerChanges()
 			if !slices.Equal(changes[:len(before)], before) {
 				t.Fatalf("seed %d, minute %d: %+v became %+v", seed, minute, before, changes)
 			}
@@ -81,8 +81,8 @@ func TestAnOvertakingOutlivesASummary(t *testing.T) {
 	}
 	joiner := anchor.NewLog(c.Genesis)
 	must.Pass(t, joiner.StartFrom(log.Summarize(c.Anchor, tiny)))
-	want, _ := log.LedgerChanges()
-	if got, begun := joiner.LedgerChanges(); !slices.Equal(got, want) || begun != 2 {
+	want, _ := log.Rulebook().LedgerChanges()
+	if got, begun := joiner.Rulebook().LedgerChanges(); !slices.Equal(got, want) || begun != 2 {
 		t.Errorf("got %+v, of which %d have begun; want %+v", got, begun, want)
 	}
 }
@@ -91,7 +91,7 @@ func TestAFeeThatIsBroughtForwardTooLateWaitsWithTheLedger(t *testing.T) {
 	c, log := overtakingLog()
 	held := c.Enact(log, start, chain.Settings{"fee": "2", "max_validators": "4"}, 0)
 	c.Enact(log, start.Add(time.Minute), chain.Settings{"fee": "2"}, 0)
-	if due := log.RulesDue(start.Add(time.Minute)); len(due) != 1 || due[0].ID != held {
+	if due := log.Rulebook().Due(start.Add(time.Minute)); len(due) != 1 || due[0].ID != held {
 		t.Errorf("%d changes are due, so a fee could begin that no batch makes", len(due))
 	}
 }
@@ -133,7 +133,7 @@ func TestAMistakeWaitsForItsRepairAfterASummaryOfTheReleaseBefore(t *testing.T) 
 		c.Enact(log, start.Add(2*time.Minute), chain.Settings{"fee": "1"}, repairsNotice)
 		joiner, now := summarizedByTheReleaseBefore(t, c, log, start.Add(2*time.Hour)), start.Add(3*time.Hour)
 		for name, reader := range map[string]*anchor.Log{"the entries": log, "the summary": joiner} {
-			if _, date := reader.BeginsWith(reader.RulesDue(now)[0], now); (date > now) != waits {
+			if _, date := reader.Rulebook().BeginsWith(reader.Rulebook().Due(now)[0], now); (date > now) != waits {
 				t.Errorf("with a repair's notice of %s, by %s the mistake begins after %s", repairsNotice, name, date.Sub(start))
 			}
 		}
@@ -156,11 +156,11 @@ func TestASummaryOfTheReleaseBeforeGivesWalletsTheSameChanges(t *testing.T) {
 				name := []string{"fee", "opening_fee", "max_batch"}[dice.IntN(3)]
 				c.Enact(log, now, chain.Settings{name: fmt.Sprint(1 + dice.IntN(3))}, time.Duration(dice.IntN(4)*dice.IntN(5))*time.Minute)
 			}
-			told := log.ChangesForWallets()
-			for due := log.RulesDue(now); len(due) > 0; due = log.RulesDue(now) {
+			told := log.Rulebook().ChangesForWallets()
+			for due := log.Rulebook().Due(now); len(due) > 0; due = log.Rulebook().Due(now) {
 				leader := []*anchor.Log{log, cmp.Or(joiner, log)}[seed%2]
 				must.Get(leader.Extend(verifier, log.Entries(leader.Len(), 1000)))
-				run, date := leader.BeginsWith(due[0], now)
+				run, date := leader.Rulebook().BeginsWith(due[0], now)
 				if date > now {
 					break
 				}
@@ -168,18 +168,18 @@ func TestASummaryOfTheReleaseBeforeGivesWalletsTheSameChanges(t *testing.T) {
 					c.Write(log, now, anchor.RuleStep{ID: e.ID}.Entry(anchor.RulesBegun))
 				}
 			}
-			if changes, begun := log.LedgerChanges(); begun > 0 && !slices.Contains(told, changes[begun-1]) {
+			if changes, begun := log.Rulebook().LedgerChanges(); begun > 0 && !slices.Contains(told, changes[begun-1]) {
 				t.Fatalf("seed %d, minute %d: wallets were not told of %+v", seed, minute, changes[begun-1])
 			}
 			if joiner == nil {
 				continue
 			}
 			must.Get(joiner.Extend(verifier, log.Entries(joiner.Len(), 1000)))
-			if got, want := joiner.ChangesForWallets(), log.ChangesForWallets(); !slices.Equal(got, want) {
+			if got, want := joiner.Rulebook().ChangesForWallets(), log.Rulebook().ChangesForWallets(); !slices.Equal(got, want) {
 				t.Fatalf("seed %d, minute %d: by the summary %+v, and by the entries %+v", seed, minute, got, want)
 			}
-			_, got := joiner.LedgerChanges()
-			if _, want := log.LedgerChanges(); got != want {
+			_, got := joiner.Rulebook().LedgerChanges()
+			if _, want := log.Rulebook().LedgerChanges(); got != want {
 				t.Fatalf("seed %d, minute %d: by the summary %d have begun, and by the entries %d", seed, minute, got, want)
 			}
 		}

@@ -36,11 +36,6 @@ type Checker struct {
 // Checker returns one for the log as it is now.
 func (l *Log) Checker(v chain.Verifier) *Checker { return &Checker{log: l.Frozen(), verifier: v} }
 
-// CheckProof is Checker.Check without the copy, for a caller that can wait.
-func (l *Log) CheckProof(v chain.Verifier, run []chain.Certificate, custodians ...Custodian) (Proof, error) {
-	return (&Checker{log: l, verifier: v}).Check(run, custodians...)
-}
-
 // Advance returns the checkpoint that a checked proof gives, or nil if all its
 // blocks are anchored. It fails if a deadline has passed since the check.
 func (l *Log) Advance(proof Proof) (*chain.Header, error) {

@@ -53,8 +53,8 @@ func TestANewChainStartsOnTheVersionThatItsLogNames(t *testing.T) {
 		if _, kept := log.Fact(anchor.FoundingKind); !kept {
 			t.Error("nothing tells a build from before such facts that it is too old")
 		}
-		if log.Protocol() != release.Newest() || log.NewestRules() != log.Rules() {
-			t.Errorf("the rules in force are %+v, and the newest %+v", log.Rules(), log.NewestRules())
+		if log.Protocol() != release.Newest() || log.Rulebook().Newest() != log.Rules() {
+			t.Errorf("the rules in force are %+v, and the newest %+v", log.Rules(), log.Rulebook().Newest())
 		}
 	}
 }

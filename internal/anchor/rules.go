@@ -143,22 +143,30 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 	return checkSpeaks(*f.inForce)
 }
 
-// Proposal returns the open one, or nil.
-func (l *Log) Proposal() *Proposal { return l.book.Proposed }
-
-// Enactments returns every change since genesis, by number, also those that a summary stands for.
-func (l *Log) Enactments() []Enactment { return slices.Clip(l.book.Enacted) }
-
-// RulesToCome returns the enactments that have not begun.
-func (l *Log) RulesToCome() []Enactment {
-	return slices.DeleteFunc(slices.Clone(l.book.Enacted), func(e Enactment) bool { return e.Begun > 0 })
+// A Rulebook is what a log says of changes of rules. It stays as it is while the log goes on.
+type Rulebook struct {
+	book    rulebook
+	genesis *chain.Genesis
+	// time is that of the log's newest entry.
+	time chain.Time
 }
 
-// RulesDue returns the enactments that an entry of some time could begin. Those of the ledger's rules begin in order.
-func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
-	for i := range l.book.Enacted {
-		if e := &l.book.Enacted[i]; e.Begun == 0 && e.Date <= now {
-			queue := l.book.ofLedger(l.genesis)
+// Proposal returns the open one, or nil.
+func (b Rulebook) Proposal() *Proposal { return b.book.Proposed }
+
+// Enactments returns every change since genesis, by number, also those that a summary stands for.
+func (b Rulebook) Enactments() []Enactment { return slices.Clip(b.book.Enacted) }
+
+// ToCome returns the enactments that have not begun.
+func (b Rulebook) ToCome() []Enactment {
+	return slices.DeleteFunc(slices.Clone(b.book.Enacted), func(e Enactment) bool { return e.Begun > 0 })
+}
+
+// Due returns the enactments that an entry of some time could begin. Those of the ledger's rules begin in order.
+func (b Rulebook) Due(now chain.Time) (due []*Enactment) {
+	for i := range b.book.Enacted {
+		if e := &b.book.Enacted[i]; e.Begun == 0 && e.Date <= now {
+			queue := b.book.ofLedger(b.genesis)
 			if place := slices.Index(queue, e); place < 1 || queue[place-1].Begun > 0 {
 				due = append(due, e)
 			}
@@ -168,8 +176,8 @@ func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
 }
 
 // RepairsOf returns the changes that have the last word on one of an earlier one's rules, and have had their notice but have not begun.
-func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) []Enactment {
-	return l.book.repairsOf(mistake, now)
+func (b Rulebook) RepairsOf(mistake *Enactment, now chain.Time) []Enactment {
+	return b.book.repairsOf(mistake, now)
 }
 
 func (b rulebook) repairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment) {
@@ -191,8 +199,8 @@ func (b rulebook) repairsOf(mistake *Enactment, now chain.Time) (repairs []Enact
 
 // BeginsWith returns a change and all that must begin at the same moment, in sequence: its repairs, the changes of the
 // ledger's rules that those wait behind, and so on. It also returns the latest of their dates.
-func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date chain.Time) {
-	queue := l.book.ofLedger(l.genesis)
+func (b Rulebook) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date chain.Time) {
+	queue := b.book.ofLedger(b.genesis)
 	var add func(e *Enactment)
 	add = func(e *Enactment) {
 		if e.Begun > 0 || slices.ContainsFunc(run, func(held Enactment) bool { return held.ID == e.ID }) {
@@ -202,12 +210,12 @@ func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date ch
 		if place := queue.placeOf(e.Number); place > 0 {
 			add(queue[place-1])
 		}
-		for _, repair := range l.RepairsOf(e, now) {
+		for _, repair := range b.RepairsOf(e, now) {
 			add(&repair)
 		}
 	}
 	add(e)
-	slices.SortFunc(run, func(a, b Enactment) int { return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Number, b.Number)) })
+	slices.SortFunc(run, func(x, y Enactment) int { return cmp.Or(cmp.Compare(x.Date, y.Date), cmp.Compare(x.Number, y.Number)) })
 	return run, date
 }
 
@@ -221,23 +229,19 @@ func IDsOf(run []Enactment) (ids []chain.Hash) {
 
 // AwaitsRepair reports that a rule has the value of a mistake which had to begin first, so nothing should act on it.
 // An earlier release's leader leaves the log so, and so does a restore that ends between the two.
-func (l *Log) AwaitsRepair(name string, now chain.Time) bool {
-	for _, e := range slices.Backward(l.book.Enacted) {
+func (b Rulebook) AwaitsRepair(name string, now chain.Time) bool {
+	for _, e := range slices.Backward(b.book.Enacted) {
 		if _, sets := e.Set[name]; sets && e.Begun > 0 {
-			return slices.ContainsFunc(l.RepairsOf(&e, now), func(repair Enactment) bool { return repair.Set[name] != "" && repair.Index < e.Begun })
+			return slices.ContainsFunc(b.RepairsOf(&e, now), func(repair Enactment) bool { return repair.Set[name] != "" && repair.Index < e.Begun })
 		}
 	}
 	return false
 }
 
-// RulesOnceBegun returns what Rules will be if the enactments with some IDs are the next to begin.
-func (l *Log) RulesOnceBegun(ids ...chain.Hash) chain.Rules {
-	return l.book.inForceWith(l.genesis, ids...)
+// OnceBegun returns what Log.Rules will be if the enactments with some IDs are the next to begin.
+func (b Rulebook) OnceBegun(ids ...chain.Hash) chain.Rules {
+	return b.book.inForceWith(b.genesis, ids...)
 }
-
-// Rules returns those that the changes which have begun put in force. Some take hold a little later: the ledger's with a batch,
-// the epoch as EpochLength says, and the largest set as SeatsAt says.
-func (l *Log) Rules() chain.Rules { return l.book.now(l.genesis) }
 
 func (b *rulebook) now(g *chain.Genesis) chain.Rules {
 	if b.inForce == nil {
@@ -246,11 +250,27 @@ func (b *rulebook) now(g *chain.Genesis) chain.Rules {
 	return *b.inForce
 }
 
-// LastRuleStep returns the index of the newest entry about the rules, or 0.
-func (l *Log) LastRuleStep() uint64 { return l.book.LastStep }
+// LastStep returns the index of the newest entry about the rules, or 0.
+func (b Rulebook) LastStep() uint64 { return b.book.LastStep }
 
-// NewestRules returns those after every enactment, begun or not.
-func (l *Log) NewestRules() chain.Rules { return l.book.rules(l.genesis, len(l.book.Enacted)) }
+// Newest returns the rules after every enactment, begun or not.
+func (b Rulebook) Newest() chain.Rules { return b.book.rules(b.genesis, len(b.book.Enacted)) }
+
+// MostSeats returns the largest set that any of the chain's rules allow.
+func (b Rulebook) MostSeats() int {
+	most := b.genesis.MaxValidators
+	for i := range b.book.Enacted {
+		most = max(most, b.book.Enacted[i].Rules.MaxValidators)
+	}
+	return most
+}
+
+// Rulebook returns the log's.
+func (l *Log) Rulebook() Rulebook { return Rulebook{l.book, l.genesis, l.Time()} }
+
+// Rules returns those that the changes which have begun put in force. Some take hold a little later: the ledger's with a batch,
+// the epoch as EpochLength says, and the largest set as SeatsAt says.
+func (l *Log) Rules() chain.Rules { return l.book.now(l.genesis) }
 
 // NextRuleChange returns an empty change that the log's next entry could propose.
 func (l *Log) NextRuleChange() chain.RuleChange {
@@ -263,15 +283,6 @@ func (l *Log) NextRuleChange() chain.RuleChange {
 
 // Approvers returns the set of which a quorum must approve a change: the one that signs the block after the checkpoint.
 func (l *Log) Approvers() *chain.Set { return l.SetAt(l.Required()) }
-
-// MostSeats returns the largest set that any of the chain's rules allow.
-func (l *Log) MostSeats() int {
-	most := l.genesis.MaxValidators
-	for i := range l.book.Enacted {
-		most = max(most, l.book.Enacted[i].Rules.MaxValidators)
-	}
-	return most
-}
 
 // EpochLength returns the least length of the present epoch.
 func (l *Log) EpochLength() time.Duration { return l.lengthAfter(len(l.epochs) - 2) }

@@ -93,8 +93,8 @@ func TestAnUnknownRuleBindsOnlyOnceItIsEnacted(t *testing.T) {
 	c := anchortest.New(3, 3, epoch)
 	later, reader := begunLog(c), begunLog(c)
 	c.Enact(later, start, chain.Settings{"later": "on"}, 0)
-	if must.Get(reader.Extend(verifier, later.Entries(0, 2))); reader.Proposal().Set["later"] != "on" {
-		t.Errorf("the proposal is %+v", reader.Proposal())
+	if must.Get(reader.Extend(verifier, later.Entries(0, 2))); reader.Rulebook().Proposal().Set["later"] != "on" {
+		t.Errorf("the proposal is %+v", reader.Rulebook().Proposal())
 	}
 	if _, err := reader.Extend(verifier, later.Entries(0, 3)); !errors.Is(err, anchor.ErrTooOld) {
 		t.Errorf("got %v", err)
@@ -112,11 +112,11 @@ func TestOnlyTheLedgersChangesWaitForEarlierOnes(t *testing.T) {
 		id       chain.Hash
 		ofLedger int
 	}{{start, urgent, 0}, {later, mistake, 0}, {later, repair, 2}} {
-		if due := log.RulesDue(step.now); len(due) != 1 || due[0].ID != step.id {
+		if due := log.Rulebook().Due(step.now); len(due) != 1 || due[0].ID != step.id {
 			t.Fatalf("%d changes are due before %+v", len(due), step)
 		}
 		c.Write(log, step.now, anchor.RuleStep{ID: step.id}.Entry(anchor.RulesBegun))
-		if _, begun := log.LedgerChanges(); begun != step.ofLedger || log.Rules().BlockInterval != 2*time.Second {
+		if _, begun := log.Rulebook().LedgerChanges(); begun != step.ofLedger || log.Rules().BlockInterval != 2*time.Second {
 			t.Fatalf("after %+v, %d of the ledger's changes have begun, and the rules are %+v", step, begun, log.Rules())
 		}
 	}
@@ -180,7 +180,7 @@ func TestAChangeWaitsForNoLaterOneThatSetsOtherRules(t *testing.T) {
 	first := c.Enact(log, start, chain.Settings{"fee": "5000"}, time.Hour)
 	c.Enact(log, start, chain.Settings{"new_accounts": "2000"}, 0)
 	c.Write(log, start.Add(time.Hour), anchor.RuleStep{ID: first}.Entry(anchor.RulesBegun))
-	if _, begun := log.LedgerChanges(); begun != 1 {
+	if _, begun := log.Rulebook().LedgerChanges(); begun != 1 {
 		t.Errorf("%d of the ledger's changes have begun", begun)
 	}
 }

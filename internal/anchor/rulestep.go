@@ -85,14 +85,14 @@ func (l *Log) CheckRuleStep(v chain.Verifier, e *Entry) error {
 	if err != nil {
 		return fmt.Errorf("malformed step of a change of rules: %w", err)
 	}
-	switch kind, open := e.Fact.Kind, l.Proposal(); {
+	switch kind, open := e.Fact.Kind, l.Rulebook().Proposal(); {
 	case kind == RulesProposed:
 		return l.checkProposal(step)
 	case kind == RulesBegun:
-		if !slices.ContainsFunc(l.RulesDue(e.Time), func(due *Enactment) bool { return due.ID == step.ID }) {
+		if !slices.ContainsFunc(l.Rulebook().Due(e.Time), func(due *Enactment) bool { return due.ID == step.ID }) {
 			return fmt.Errorf("change %s is not the next to begin, or its date has not come", step.ID)
 		}
-		return checkSpeaks(l.RulesOnceBegun(step.ID))
+		return checkSpeaks(l.Rulebook().OnceBegun(step.ID))
 	case open == nil || open.ID != step.ID:
 		return fmt.Errorf("change %s is not the open proposal", step.ID)
 	case kind == RulesApproved:
@@ -106,8 +106,8 @@ func (l *Log) CheckRuleStep(v chain.Verifier, e *Entry) error {
 func (l *Log) checkProposal(step RuleStep) error {
 	c, next := step.Change, l.NextRuleChange()
 	switch {
-	case l.Proposal() != nil:
-		return fmt.Errorf("change %s is still open; withdraw it first", l.Proposal().ID)
+	case l.Rulebook().Proposal() != nil:
+		return fmt.Errorf("change %s is still open; withdraw it first", l.Rulebook().Proposal().ID)
 	case c == nil || c.ID(l.chainID) != step.ID || c.Number != next.Number || c.Prev != next.Prev || c.Log != next.Log:
 		return errors.New("the proposal was made for another chain, or for another place in its log")
 	case c.NoticeMS < 0 || c.NoticeMS > chain.MaxNotice.Milliseconds():
@@ -139,7 +139,7 @@ func (l *Log) checkEnactment(v chain.Verifier, step RuleStep) error {
 		return err
 	}
 	// A quorum's builds took these rules, so it is this build that lacks something.
-	if _, err := l.NewestRules().With(l.Proposal().Set); err != nil {
+	if _, err := l.Rulebook().Newest().With(l.Rulebook().Proposal().Set); err != nil {
 		return fmt.Errorf("%w (%w)", ErrTooOld, err)
 	}
 	return nil

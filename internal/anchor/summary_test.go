@@ -28,7 +28,7 @@ var tiny = anchor.Period{Batches: 6}
 func answers(l *anchor.Log) []any {
 	block, _ := l.ForkBlock(l.Fork())
 	all := []any{l.Len(), l.Hash(), l.Epoch(), l.Fork(), block, l.Base(l.Fork()), l.Checkpoint(), l.Overdue(), l.NextDeadline(),
-		l.Proposal(), l.Enactments(), l.Rules(), l.EpochLength(), l.NextEpochLength()}
+		l.Rulebook().Proposal(), l.Rulebook().Enactments(), l.Rules(), l.EpochLength(), l.NextEpochLength()}
 	for cursor := l.Checkpoint().SetCursor; cursor <= l.Registrations(); cursor++ {
 		all = append(all, l.SetAt(cursor).Members(), l.CursorHash(cursor), l.Seed(l.Fork(), cursor))
 		if cursor < l.Registrations() {

@@ -74,15 +74,3 @@ func (c *Checker) CheckAnchored(ctx context.Context, entry *anchor.Entry, check 
 	*entry, checker.Anchor = *again, c.AnchorKey()
 	return check(checker)
 }
-
-// FirstAnchored returns the first block that the anchor accepted at or past both a height and a batch's seq.
-func (c *Checker) FirstAnchored(ctx context.Context, height chain.Height, seq uint64) (*chain.Header, error) {
-	if _, err := c.newestKeys(ctx); err != nil {
-		return nil, err
-	}
-	entry, err := c.firstProof(ctx, height, seq)
-	if err != nil {
-		return nil, err
-	}
-	return entry.Proof, nil
-}

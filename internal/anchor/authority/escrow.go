@@ -121,7 +121,7 @@ func (t *teller) mustBeOpen() error {
 	switch {
 	case t.escrow.Closing != nil:
 		return anchor.ErrClosed
-	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.RulesDue(t.now), t.opensEscrow):
+	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.Rulebook().Due(t.now), t.opensEscrow):
 		return api.Refuse(api.CodeNotReady, "the change of rules that opens the escrow is about to begin")
 	case !t.log.Rules().Escrow:
 		return api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
@@ -133,8 +133,8 @@ func (t *teller) mustBeOpen() error {
 
 // opensEscrow reports that a change which is due would open it now, together with all that must begin with it.
 func (t *teller) opensEscrow(due *anchor.Enactment) bool {
-	run, date := t.log.BeginsWith(due, t.now)
-	return date <= t.now && t.log.RulesOnceBegun(anchor.IDsOf(run)...).Escrow
+	run, date := t.log.Rulebook().BeginsWith(due, t.now)
+	return date <= t.now && t.log.Rulebook().OnceBegun(anchor.IDsOf(run)...).Escrow
 }
 
 // deposit looks the ID up first, so that any later refusal means that it has not been credited.

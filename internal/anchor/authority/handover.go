@@ -62,7 +62,7 @@ func (c *Change) handover() *chain.Handover {
 // before the roll call, whose block may be final, since no roll call after the hand-over would take that back.
 func (a *Authority) DraftHandover(now chain.Time) *Change {
 	named := a.log.Rules().AnchorKey
-	if named == a.key.Public() || a.log.Keys().Has(named) || a.log.AwaitsRepair("anchor_key", now) || (a.agreed.Announced != nil && a.agreed.Announced.Inherited) {
+	if named == a.key.Public() || a.log.Keys().Has(named) || a.log.Rulebook().AwaitsRepair("anchor_key", now) || (a.agreed.Announced != nil && a.agreed.Announced.Inherited) {
 		return nil
 	}
 	next := a.ring.Find(named)

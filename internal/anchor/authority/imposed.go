@@ -45,7 +45,7 @@ func (s *Stakes) DraftSuspensions(now chain.Time, list anchor.Suspensions) *Chan
 
 // DraftSeats posts a registration of no key if the rules have changed the largest set, since only a registration can bring that.
 func (s *Stakes) DraftSeats(now chain.Time) *Change {
-	if s.log.SeatsAt(s.log.Registrations()) == s.log.Rules().MaxValidators || s.log.AwaitsRepair("max_validators", now) {
+	if s.log.SeatsAt(s.log.Registrations()) == s.log.Rules().MaxValidators || s.log.Rulebook().AwaitsRepair("max_validators", now) {
 		return nil
 	}
 	return s.Draft(now, s.registrationOfNoKey())

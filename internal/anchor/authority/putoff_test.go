@@ -65,7 +65,7 @@ func TestAChangeThatWasPutOffIsDatedByItsOwnEntry(t *testing.T) {
 			upgraded, joiner := goOn(), anchor.NewLog(c.Genesis)
 			must.Pass(t, joiner.StartFrom(upgraded.Summary()))
 			for name, log := range map[string]*anchor.Log{"the anchor": upgraded.log, "its next summary": joiner} {
-				if _, date := log.BeginsWith(log.RulesDue(due)[0], due); (date > due) != isRepair {
+				if _, date := log.Rulebook().BeginsWith(log.Rulebook().Due(due)[0], due); (date > due) != isRepair {
 					t.Errorf("after a summary %s, and a change after %s, %s begins the fee after %s", form, enactedAfter, name, date.Sub(start))
 				}
 			}

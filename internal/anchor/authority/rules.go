@@ -20,7 +20,7 @@ var ErrNotValidator = errors.New("is not in the validator set")
 
 // DraftProposal opens a proposal of those settings that change something.
 func (rs *Rules) DraftProposal(now chain.Time, set chain.Settings, noticeMS int64) (*Change, error) {
-	before := rs.log.NewestRules()
+	before := rs.log.Rulebook().Newest()
 	after, err := before.With(set)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (rs *Rules) DraftProposal(now chain.Time, set chain.Settings, noticeMS int6
 	if err := rs.checkOvertaking(change.Set); err != nil {
 		return nil, err
 	}
-	if open := rs.log.Proposal(); open != nil && maps.Equal(open.Set, change.Set) && open.NoticeMS == noticeMS {
+	if open := rs.log.Rulebook().Proposal(); open != nil && maps.Equal(open.Set, change.Set) && open.NoticeMS == noticeMS {
 		return nil, nil
 	}
 	return rs.draftRuleStep(now, anchor.RulesProposed, anchor.RuleStep{ID: change.ID(rs.log.ChainID()), Change: &change})
@@ -58,14 +58,14 @@ func (rs *Rules) bringForward(change *chain.RuleChange, asked chain.Settings, no
 			continue
 		}
 		var last anchor.Enactment
-		for _, e := range rs.log.Enactments() {
+		for _, e := range rs.log.Rulebook().Enactments() {
 			if _, sets := e.Set[name]; sets {
 				last = e
 			}
 		}
 		// Any other setting of that change may hold it up, past its date too.
 		isRepeat := !slices.ContainsFunc(slices.Collect(maps.Keys(last.Set)), func(other string) bool { return asked[other] == "" })
-		_, date := rs.log.BeginsWith(&last, now)
+		_, date := rs.log.Rulebook().BeginsWith(&last, now)
 		switch inTime := date <= now.Add(change.Notice()); {
 		case last.Begun > 0 || (inTime && isRepeat) || (inTime && date > now && chain.IsLedgerRule(name)):
 		case chain.IsLedgerRule(name) && !rs.log.Allows(release.Overtaking):
@@ -80,8 +80,8 @@ func (rs *Rules) bringForward(change *chain.RuleChange, asked chain.Settings, no
 // checkOvertaking refuses settings that hold only after a change which they could begin ahead of.
 func (rs *Rules) checkOvertaking(set chain.Settings) error {
 	possible := []chain.Rules{rs.log.Rules()}
-	for _, e := range rs.log.RulesToCome() {
-		possible = append(possible, rs.log.RulesOnceBegun(e.ID))
+	for _, e := range rs.log.Rulebook().ToCome() {
+		possible = append(possible, rs.log.Rulebook().OnceBegun(e.ID))
 	}
 	for _, rules := range possible {
 		if _, err := rules.With(set); err != nil {
@@ -93,7 +93,7 @@ func (rs *Rules) checkOvertaking(set chain.Settings) error {
 
 // DraftApproval logs one. A validator of the coming set may give it too, since it may count by the time that the rest have.
 func (rs *Rules) DraftApproval(now chain.Time, id chain.Hash, approval chain.Approval) (*Change, error) {
-	if open := rs.log.Proposal(); rs.hasEnacted(id) || (open != nil && open.ID == id && open.ApprovedBy(approval.Key)) {
+	if open := rs.log.Rulebook().Proposal(); rs.hasEnacted(id) || (open != nil && open.ID == id && open.ApprovedBy(approval.Key)) {
 		return nil, nil
 	}
 	if !rs.log.Approvers().Has(approval.Key) && !rs.log.SetAt(rs.log.Registrations()).Has(approval.Key) {
@@ -107,7 +107,7 @@ func (rs *Rules) DraftWithdrawal(now chain.Time, id chain.Hash) (*Change, error)
 	if rs.hasEnacted(id) {
 		return nil, fmt.Errorf("change %s is enacted, so only another change can undo it", id)
 	}
-	if rs.log.Proposal() == nil {
+	if rs.log.Rulebook().Proposal() == nil {
 		return nil, nil
 	}
 	return rs.draftRuleStep(now, anchor.RulesWithdrawn, anchor.RuleStep{ID: id})
@@ -115,7 +115,7 @@ func (rs *Rules) DraftWithdrawal(now chain.Time, id chain.Hash) (*Change, error)
 
 // DraftEnactment enacts the open proposal by a quorum of its approvals.
 func (rs *Rules) DraftEnactment(now chain.Time, approvals []chain.Approval) *Change {
-	return rs.Draft(now, anchor.RuleStep{ID: rs.log.Proposal().ID, Approvals: approvals}.Entry(anchor.RulesEnacted))
+	return rs.Draft(now, anchor.RuleStep{ID: rs.log.Rulebook().Proposal().ID, Approvals: approvals}.Entry(anchor.RulesEnacted))
 }
 
 // DraftBeginning puts changes that are due in force.
@@ -128,7 +128,7 @@ func (rs *Rules) DraftBeginning(now chain.Time, ids ...chain.Hash) *Change {
 }
 
 func (rs *Rules) hasEnacted(id chain.Hash) bool {
-	return slices.ContainsFunc(rs.log.Enactments(), func(e anchor.Enactment) bool { return e.ID == id })
+	return slices.ContainsFunc(rs.log.Rulebook().Enactments(), func(e anchor.Enactment) bool { return e.ID == id })
 }
 
 func (rs *Rules) draftRuleStep(now chain.Time, kind anchor.Kind, step anchor.RuleStep) (*Change, error) {

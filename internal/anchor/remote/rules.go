@@ -43,10 +43,10 @@ func DescribeRules(log *anchor.Log) api.Rules {
 	next.Epoch = log.NextEpochLength()
 	takeHold(log.Epoch().Ends, next)
 	takeHold(log.Epoch().Ends.Add(log.NextEpochLength()), log.Rules())
-	for _, e := range log.Enactments() {
+	for _, e := range log.Rulebook().Enactments() {
 		rules.Changes = append(rules.Changes, api.Enactment{ID: e.ID, RuleChange: e.RuleChange, Date: e.Date, Begun: e.Begun > 0})
 	}
-	if open := log.Proposal(); open != nil {
+	if open := log.Rulebook().Proposal(); open != nil {
 		set := log.Approvers()
 		rules.Proposal = &api.Proposal{ID: open.ID, RuleChange: open.RuleChange, Time: open.Time, ApprovedBy: []chain.Key{}, TotalStake: set.Total()}
 		approvals, stake := open.ApprovalsIn(set, func(chain.Key) bool { return true })

@@ -42,7 +42,7 @@ func approvedKey(t *testing.T) (r *restart, backup *disk.Memory, all []*validato
 
 func (r *restart) proposeAndApprove(set chain.Settings, all []*validator) {
 	r.callAs("t", http.MethodPost, "/v1/rules/proposals", remote.RuleProposal{Set: set})
-	id := r.latest.Load().Log().Proposal().ID
+	id := r.latest.Load().Log().Rulebook().Proposal().ID
 	for _, v := range all {
 		r.callAs("", http.MethodPost, "/v1/rules/approvals", remote.RuleApproval{ID: id, Approval: chain.Approve(id, r.Key(v.number))})
 	}

@@ -238,7 +238,7 @@ func TestCallsAndAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	}
 	try("POST /v1/proofs", blocks, ok)
 	try("POST /v1/rules/proposals", map[string]any{"set": chain.Settings{"max_validators": "9"}}, ok)
-	proposal := s.latest.Load().Log().Proposal().ID
+	proposal := s.latest.Load().Log().Rulebook().Proposal().ID
 	try("POST /v1/rules/approvals", remote.RuleApproval{ID: proposal, Approval: chain.Approval{Key: c.Key(0).Public(), Signature: c.Key(0).Sign(chain.Approval{}.Claim(proposal).Digest)}}, ok)
 	for _, path := range []string{
 		"/v1/status", "/v1/log", "/v1/head" + challenge, "/v1/terms" + challenge, "/v1/first-proof?height=1", "/v1/challenge", "/v1/registrations/0",

@@ -107,7 +107,7 @@ func (s *server) queueProof(r *http.Request) (_ awaited, err error) {
 func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (awaited, error) {
 	metered := desk.waiting.Meter(client, r.Body)
 	defer metered.Release()
-	seats := s.latest.Load().Log().MostSeats()
+	seats := s.latest.Load().Log().Rulebook().MostSeats()
 	body, err := readBody(metered, maxProofBytes(seats))
 	if err != nil {
 		return nil, err

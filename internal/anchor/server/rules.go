@@ -57,14 +57,14 @@ func (s *server) postRuleWithdrawal(r *http.Request) (any, error) {
 
 func ruleGauges(log *anchor.Log, gauge func(name, help string, value float64)) {
 	var proposed, next float64
-	if log.Proposal() != nil {
+	if log.Rulebook().Proposal() != nil {
 		proposed = 1
 	}
-	coming := log.RulesToCome()
+	coming := log.Rulebook().ToCome()
 	if len(coming) > 0 {
 		next = float64(slices.MinFunc(coming, func(a, b anchor.Enactment) int { return cmp.Compare(a.Date, b.Date) }).Date) / 1000
 	}
 	gauge("rules_proposed", "1 while a change of rules waits for approvals.", proposed)
-	gauge("rules_begun", "The changes of rules that have begun.", float64(len(log.Enactments())-len(coming)))
+	gauge("rules_begun", "The changes of rules that have begun.", float64(len(log.Rulebook().Enactments())-len(coming)))
 	gauge("rules_next_timestamp_seconds", "The date of the next enacted change of rules, or 0.", next)
 }

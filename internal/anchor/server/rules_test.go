@@ -272,7 +272,7 @@ func TestAMistakeWaitsForARepairThatAThirdChangeHoldsUp(t *testing.T) {
 					t.Errorf("in force are %v", got)
 				}
 				time.Sleep(10 * time.Minute)
-				if r.saveAll(0, 1, 2, 3, 4, 5, 6); len(r.latest.Load().Log().RulesToCome()) > 0 {
+				if r.saveAll(0, 1, 2, 3, 4, 5, 6); len(r.latest.Load().Log().Rulebook().ToCome()) > 0 {
 					t.Errorf("got %+v", r.rules().Changes)
 				}
 			})

@@ -19,7 +19,7 @@ type enactor struct{ *member }
 // draftBeginning comes before all that acts on the rules, and begins a change in one step with its repairs. So a value
 // that was overruled in time has no effect, however late the two changes begin.
 func (en *enactor) draftBeginning() *authority.Change {
-	for _, due := range slices.Backward(en.authority.Log().RulesDue(en.now())) {
+	for _, due := range slices.Backward(en.authority.Log().Rulebook().Due(en.now())) {
 		if ids, err := en.beginningOf(due); err == nil {
 			return en.authority.Rules.DraftBeginning(en.now(), ids...)
 		}
@@ -33,7 +33,7 @@ func (en *enactor) draftRules() *authority.Change {
 	if change := a.Stakes.DraftSeats(en.now()); change != nil {
 		return change
 	}
-	if open := a.Log().Proposal(); open != nil {
+	if open := a.Log().Rulebook().Proposal(); open != nil {
 		if approvals, err := en.quorumFor(open); err == nil {
 			return a.Rules.DraftEnactment(en.now(), approvals)
 		}
@@ -44,7 +44,7 @@ func (en *enactor) draftRules() *authority.Change {
 // quorumFor returns the approvals to enact a proposal by, or why it must wait.
 func (en *enactor) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 	log := en.authority.Log()
-	if _, err := log.NewestRules().With(open.Set); err != nil {
+	if _, err := log.Rulebook().Newest().With(open.Set); err != nil {
 		return nil, fmt.Errorf("the anchor's leader runs a release that refuses it: %w", err)
 	}
 	// An earlier change that is held up must not hold up this one, which may be its repair.
@@ -59,7 +59,7 @@ func (en *enactor) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 // beginningOf returns the changes that begin with one, or why they must wait.
 func (en *enactor) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error) {
 	log := en.authority.Log()
-	run, date := log.BeginsWith(due, en.now())
+	run, date := log.Rulebook().BeginsWith(due, en.now())
 	switch last := slices.MaxFunc(run, func(a, b anchor.Enactment) int { return cmp.Compare(a.Number, b.Number) }); {
 	case date > en.now():
 		return nil, fmt.Errorf("a part of it is overruled, so it begins together with change %d", last.Number)
@@ -67,7 +67,7 @@ func (en *enactor) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error
 		return nil, errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
 	ids = anchor.IDsOf(run)
-	return ids, en.checkReadyFor(log.RulesOnceBegun(ids...))
+	return ids, en.checkReadyFor(log.Rulebook().OnceBegun(ids...))
 }
 
 // checkReadyFor says why some rules must not be enacted or begun, given who is up now.
@@ -98,7 +98,7 @@ func (en *enactor) checkSeats(rules chain.Rules) error {
 
 // tellRules logs what a change did to the rules.
 func (en *enactor) tellRules(before *anchor.Log) {
-	for _, e := range en.authority.Log().Enactments() {
+	for _, e := range en.authority.Log().Rulebook().Enactments() {
 		if e.Index >= before.Len() {
 			en.log.Info("a change of rules is enacted", "number", e.Number, "set", e.Set, "notice", e.Notice())
 		} else if e.Begun >= before.Len() {

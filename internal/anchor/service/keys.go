@@ -30,7 +30,7 @@ func (m *member) checkKey(key chain.Key) error {
 // still run, and must be silenced by one whose restore lost it.
 func (m *member) rollKey() chain.Signer {
 	log := m.authority.Log()
-	if key := m.cfg.Keys.Find(log.NewestRules().AnchorKey); key != nil && !log.Keys().HasRetired(key.Public()) {
+	if key := m.cfg.Keys.Find(log.Rulebook().Newest().AnchorKey); key != nil && !log.Keys().HasRetired(key.Public()) {
 		return key
 	}
 	return m.authority.Key()

@@ -17,13 +17,13 @@ func (d *Desk) Rules() (api.Rules, error) {
 	}
 	log := d.authority.Log()
 	rules := remote.DescribeRules(log)
-	rules.Copied = d.savedByQuorum() > log.LastRuleStep()
-	if log.Proposal() != nil {
-		if _, err := d.enactor.quorumFor(log.Proposal()); err != nil {
+	rules.Copied = d.savedByQuorum() > log.Rulebook().LastStep()
+	if log.Rulebook().Proposal() != nil {
+		if _, err := d.enactor.quorumFor(log.Rulebook().Proposal()); err != nil {
 			rules.Proposal.Waiting = err.Error()
 		}
 	}
-	for _, due := range log.RulesDue(d.now()) {
+	for _, due := range log.Rulebook().Due(d.now()) {
 		if _, err := d.enactor.beginningOf(due); err != nil {
 			rules.Enactment(due.ID).Waiting = err.Error()
 		}

@@ -46,7 +46,7 @@ func (r *run) changeRulesAt(ctx context.Context, step *Step, nodes []int) error 
 	}
 	if err := until(ctx, func() bool {
 		return ask(r.anchor, func(log *anchor.Log) bool {
-			begun := slices.ContainsFunc(log.Enactments(), func(e anchor.Enactment) bool { return e.ID == id && e.Begun > 0 })
+			begun := slices.ContainsFunc(log.Rulebook().Enactments(), func(e anchor.Enactment) bool { return e.ID == id && e.Begun > 0 })
 			return begun && log.Keys().Current() == log.Rules().AnchorKey
 		})
 	}); err != nil {

@@ -40,8 +40,8 @@ func TestNoDateBindsMoneyUntilMostClocksAgree(t *testing.T) {
 
 				enacted := w.counts["rules-enacted"]
 				w.proposeRules(chain.Settings{"block_interval": "700ms"}, 0)
-				w.within(commitLimit, "the proposal is open", func() bool { return w.anchor.authority.Log().Proposal() != nil })
-				each(w.nodes, func(n *node) { w.approveRules(w.anchor.authority.Log().Proposal().ID, n) })
+				w.within(commitLimit, "the proposal is open", func() bool { return w.anchor.authority.Log().Rulebook().Proposal() != nil })
+				each(w.nodes, func(n *node) { w.approveRules(w.anchor.authority.Log().Rulebook().Proposal().ID, n) })
 				var refusal error
 				deposit := must.Get(authority.CheckDeposit(api.Deposit{ID: "1", To: w.wallets.keys[0].Public(), Amount: 1}))
 				wild.do(func(life *memberLife) {

@@ -14,12 +14,12 @@ import (
 // enact returns once a change is enacted, or at once if it would change nothing.
 func (w *world) enact(set chain.Settings, notice time.Duration) {
 	log := w.anchor.authority.Log
-	if len(must.Get(log().NewestRules().With(set)).Since(log().NewestRules())) < len(set) {
+	if len(must.Get(log().Rulebook().Newest().With(set)).Since(log().Rulebook().Newest())) < len(set) {
 		return
 	}
-	for enacted, giveUp := len(log().Enactments()), w.now.Add(rulesLimit); len(log().Enactments()) == enacted; w.runFor(200 * time.Millisecond) {
+	for enacted, giveUp := len(log().Rulebook().Enactments()), w.now.Add(rulesLimit); len(log().Rulebook().Enactments()) == enacted; w.runFor(200 * time.Millisecond) {
 		w.expect(w.now < giveUp, "%v is not enacted", set)
-		if open := log().Proposal(); open == nil {
+		if open := log().Rulebook().Proposal(); open == nil {
 			w.proposeRules(set, notice)
 		} else {
 			each(w.nodes, func(n *node) { w.approveRules(open.ID, n) })
@@ -55,9 +55,9 @@ func overruleAcrossAnOutage(t *testing.T, version release.Protocol) {
 		w.runFor(d.span(5*time.Second, 35*time.Second))
 		g.each((*anchorMember).start)
 		each(w.nodes, func(n *node) { n.cutFromAnchor = false })
-		for log := w.anchor.authority.Log(); len(log.RulesToCome()) > 0; {
-			left := len(log.RulesToCome())
-			w.within(2*rulesLimit, "a change begins", func() bool { return len(log.RulesToCome()) < left })
+		for log := w.anchor.authority.Log(); len(log.Rulebook().ToCome()) > 0; {
+			left := len(log.Rulebook().ToCome())
+			w.within(2*rulesLimit, "a change begins", func() bool { return len(log.Rulebook().ToCome()) < left })
 			if leader := g.leader(); g.isWhole() {
 				leader.kill()
 				leader.start()

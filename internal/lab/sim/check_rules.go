@@ -182,7 +182,7 @@ func (w *world) checkNodesRules() {
 		if want := w.model.rulesAt(log.Len()); log.Rules() != want {
 			w.fail(checkRulesAgreed, "after %d entries %s has %v", log.Len(), n, log.Rules().Since(want))
 		}
-		if all := log.Enactments(); len(all) > 0 && all[0].Index < log.First() {
+		if all := log.Rulebook().Enactments(); len(all) > 0 && all[0].Index < log.First() {
 			w.counts["rules read from a summary"]++
 		}
 	}

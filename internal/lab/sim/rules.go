@@ -68,7 +68,7 @@ func (w *world) keepChangingRules() (stop func()) {
 	on := true
 	var act func()
 	act = func() {
-		switch open := w.anchor.authority.Log().Proposal(); {
+		switch open := w.anchor.authority.Log().Rulebook().Proposal(); {
 		case !on:
 			return
 		case open == nil:
@@ -91,13 +91,13 @@ func (w *world) keepChangingRules() (stop func()) {
 func (w *world) changeRules(set chain.Settings) {
 	for giveUp := w.now.Add(rulesLimit); ; w.runFor(500 * time.Millisecond) {
 		log := w.anchor.authority.Log()
-		wanted, err := log.NewestRules().With(set)
+		wanted, err := log.Rulebook().Newest().With(set)
 		w.must(err)
-		switch open, rest := log.Proposal(), wanted.Since(log.NewestRules()); {
-		case open == nil && len(rest) == 0 && len(log.RulesToCome()) == 0:
+		switch open, rest := log.Rulebook().Proposal(), wanted.Since(log.Rulebook().Newest()); {
+		case open == nil && len(rest) == 0 && len(log.Rulebook().ToCome()) == 0:
 			return
 		case w.now > giveUp:
-			w.fail("an approved change begins", "%v is wanted; %+v is open, and %+v are to come\n%s", set, open, log.RulesToCome(), w.describeNodes())
+			w.fail("an approved change begins", "%v is wanted; %+v is open, and %+v are to come\n%s", set, open, log.Rulebook().ToCome(), w.describeNodes())
 		case open == nil:
 			w.proposeRules(set, 0)
 		case !maps.Equal(open.Set, rest):

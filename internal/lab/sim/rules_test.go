@@ -43,7 +43,7 @@ func TestAResetBringsASetOfAnotherSizeAndAJoinerLearnsOfItFromASummary(t *testin
 		w.awaitLevel(joiner, time.Minute)
 		w.checkNodesRules()
 		log := joiner.process.replica.Anchor()
-		w.expect(log.First() > log.LastRuleStep() && log.Approvers().Len() == 5, "the joiner read from entry %d, and has a set of %d", log.First(), log.Approvers().Len())
+		w.expect(log.First() > log.Rulebook().LastStep() && log.Approvers().Len() == 5, "the joiner read from entry %d, and has a set of %d", log.First(), log.Approvers().Len())
 		w.expectNoneRevoked()
 	})
 }

@@ -23,7 +23,7 @@ func (pr *prover) getRulesProof(c *call) error {
 		if p.Anchored, err = pr.entryFor(c, final.Block.Height); err != nil {
 			return err
 		}
-		if err := pr.OnLoop(c.r.Context(), func(r Replica) { p.Enacted = r.AnchorLog().ChangesForWallets() }); err != nil {
+		if err := pr.OnLoop(c.r.Context(), func(r Replica) { p.Enacted = r.AnchorLog().Rulebook().ChangesForWallets() }); err != nil {
 			return errStopping
 		}
 		return c.answer(func() (any, error) { return p, nil })

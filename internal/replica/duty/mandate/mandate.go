@@ -49,8 +49,8 @@ func (m *Mandates) Step() {
 	}
 	before := c.enacted
 	m.read = m.Anchor.Len()
-	c.enacted, c.begun = m.Anchor.LedgerChanges()
-	c.overruled = m.Anchor.PassedOver()
+	c.enacted, c.begun = m.Anchor.Rulebook().LedgerChanges()
+	c.overruled = m.Anchor.Rulebook().PassedOver()
 	m.doubts.doubted = slices.DeleteFunc(m.doubts.doubted, func(id chain.Hash) bool { return !m.Chain.Batch(id).Known() })
 	changed := !slices.Equal(before, c.enacted)
 	if changed {

@@ -131,7 +131,7 @@ func (s *Server) onlyArchiveMayHave(want wire.Want) bool {
 }
 
 func (s *Server) serveCommits(p *network.Peer, want wire.Want) {
-	if read, count := s.BlockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, s.Anchor.MostSeats())); count > 0 {
+	if read, count := s.BlockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, s.Anchor.Rulebook().MostSeats())); count > 0 {
 		s.Answers.FromDisk(p.Peer, want, func() (wire.Subject, error) {
 			certs, err := read()
 			return wire.Commits(certs), err
