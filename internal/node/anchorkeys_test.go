@@ -126,10 +126,10 @@ func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
 	payAt(returner, 1)
 	payAt(joiner, 1)
 	past := c.archiveBeside(<-tapped.wiring, *c.homes[joiner])
-	if err := past.Take(ctx, c.falsePast(urls[0]), 0); !errors.Is(err, anchor.ErrRetired) {
+	if err := past.Writer.Take(ctx, c.falsePast(urls[0]), 0); !errors.Is(err, anchor.ErrRetired) {
 		t.Errorf("the archive met a false past with %v", err)
 	}
-	must.Pass(t, past.Take(ctx, fixedSource{archive.NewRemote(urls[0], c.plan.Genesis.ChainID()), &old}, 0))
+	must.Pass(t, past.Writer.Take(ctx, fixedSource{archive.NewRemote(urls[0], c.plan.Genesis.ChainID()), &old}, 0))
 
 	stopAnchor()
 	startAnchor() // with an empty disk

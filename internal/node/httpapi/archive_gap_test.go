@@ -64,7 +64,7 @@ func TestAWaitFindsWhatAnArchiveFillsInMeanwhile(t *testing.T) {
 	if _, err := watch(); !errors.Is(err, history.ErrUnknown) {
 		t.Fatalf("before the fill: %v", err)
 	}
-	must.Pass(t, filling.Take(t.Context(), n.server.Keeper.Archive, 0))
+	must.Pass(t, filling.Writer.Take(t.Context(), n.server.Keeper.Archive, 0))
 	if record, err := watch(); err != nil || record.Receipt.Status != chain.StatusFinal {
 		t.Errorf("after the fill it is %q: %v", record.Receipt.Status, err)
 	}

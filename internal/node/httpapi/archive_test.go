@@ -22,7 +22,7 @@ import (
 func (n *testNode) keepArchive() {
 	past := must.Get(archive.Open(n.t.Context(), archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory(), RulesOf: n.Store.RulesOf}))
 	for past.Top() < n.Final {
-		must.Pass(n.t, past.Take(n.t.Context(), archive.NewRemote(n.url, n.ChainID), past.Top()))
+		must.Pass(n.t, past.Writer.Take(n.t.Context(), archive.NewRemote(n.url, n.ChainID), past.Top()))
 	}
 	cfg := n.server.Config
 	cfg.History, cfg.Keeper = n.History, &archive.Keeper{Archive: past}

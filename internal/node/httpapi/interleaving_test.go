@@ -67,7 +67,7 @@ func newStage(t *testing.T, keeps keeping) *stage {
 	}
 	if keeps == archivesAll || keeps == archiveIsShort {
 		s.whole = open()
-		must.Pass(t, s.whole.Take(t.Context(), recent{s.server.reader}, 0))
+		must.Pass(t, s.whole.Writer.Take(t.Context(), recent{s.server.reader}, 0))
 		s.past = map[keeping]*archive.Archive{archivesAll: s.whole, archiveIsShort: open()}[keeps]
 	}
 	if keeps != keepsAll {
@@ -92,7 +92,7 @@ var happenings = map[string]func(*stage){
 	"a final block": func(s *stage) { s.decideAll(); s.Finalize(s.Head().Height) },
 	"a prune":       func(s *stage) { s.Prune(s.Final) },
 	"a reset":       func(s *stage) { s.Reset(); s.Commit(s.Pay(4, 1, 256, 0), s.reverted) },
-	"a backfill":    func(s *stage) { must.Do(s.past.Take(s.t.Context(), s.whole, 0)) },
+	"a backfill":    func(s *stage) { must.Do(s.past.Writer.Take(s.t.Context(), s.whole, 0)) },
 }
 
 // A question is a call, and a check of its answer.

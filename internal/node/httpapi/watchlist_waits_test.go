@@ -28,7 +28,7 @@ func TestAWaitingPageDoesNotClaimWhatAnArchiveFillsInBehindIt(t *testing.T) {
 	filling := must.Get(archive.Open(t.Context(), archive.Config{Genesis: source.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory()}))
 	n := serveChain(t, source.Chain, func(cfg *Config) { cfg.Keeper = &archive.Keeper{Archive: filling} })
 	waiting := n.waitFor(pageOf(n.watch("", 1), "timeout=1m"))
-	must.Pass(t, filling.Take(t.Context(), source.server.Keeper.Archive, 0))
+	must.Pass(t, filling.Writer.Take(t.Context(), source.server.Keeper.Archive, 0))
 	n.settle(n.Pay(0, 1, 2, 1))
 	got := <-waiting
 	page, covers := decode[api.AccountHistory](t, got), must.Get(api.ParseCoverage(got.header.Get(api.CoverageHeader)))

@@ -51,9 +51,9 @@ type Span struct {
 	Through  chain.Header      `json:"through"`
 }
 
-// An Archive may be read by any goroutine, while others call Take and Merge.
+// An Archive may be read by any goroutine, while others use its Writer.
 type Archive struct {
-	milestones milestones
+	Writer *Writer
 
 	cfg                             Config
 	chainID                         chain.Hash
@@ -67,12 +67,19 @@ type Archive struct {
 	promised atomic.Int64
 	// searching is held by searches, so that a merge does not delete a run under them.
 	searching sync.RWMutex
-	// saving guards changes to the contents, and merging.
-	saving  sync.Mutex
-	merging map[places.Run]bool
+	// saving guards changes to the contents.
+	saving sync.Mutex
+	damage damage
+}
+
+// A Writer adds to an archive, merges its index, and finds and mends its damage.
+type Writer struct {
+	*Archive
+	milestones milestones
 	// writing is held while the tables are written.
 	writing sync.Mutex
-	damage  damage
+	// merging is guarded by saving.
+	merging map[places.Run]bool
 }
 
 // Open reads the contents, and deletes what an interrupted step left. That takes no longer with age,
@@ -82,11 +89,12 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 		return rowfile.Table{Name: name, RowBytes: rowBytes, FileRows: 1 << 26}
 	}
 	a := &Archive{
-		cfg: cfg, chainID: cfg.Genesis.ChainID(), merging: map[places.Run]bool{},
+		cfg: cfg, chainID: cfg.Genesis.ChainID(),
 		damage: damage{sections: map[chain.Height]bool{}, suspected: make(chan struct{}, 1)},
 		blocks: table("blocks", binary.Size(blockRow{})), batches: table("batches", binary.Size(batchRow{})),
 		payments: table("payments", chain.EntrySize), tops: table("tops", len(chain.Hash{})),
 	}
+	a.Writer = &Writer{Archive: a, merging: map[places.Run]bool{}}
 	names, err := cfg.Dir.List()
 	if err != nil {
 		return nil, err

@@ -51,14 +51,14 @@ func takeAll(a *Archive, source Source) error {
 			ends = append(ends, span.Through.Height)
 		}
 		for _, after := range ends {
-			err := a.Take(context.Background(), source, after)
+			err := a.Writer.Take(context.Background(), source, after)
 			if took = err == nil; took {
 				break
 			} else if !errors.Is(err, history.ErrUnknown) {
 				return err
 			}
 		}
-		if _, err := a.Merge(context.Background()); err != nil {
+		if _, err := a.Writer.Merge(context.Background()); err != nil {
 			return err
 		}
 	}
@@ -259,7 +259,7 @@ func TestTakesNothingFromALiar(t *testing.T) {
 		must.Pass(t, takeAll(a, m.between(0, 2)), takeAll(a, m.between(20, 22)))
 		before := a.contents.Load()
 		l.Source = m
-		err := a.Take(t.Context(), l, 2)
+		err := a.Writer.Take(t.Context(), l, 2)
 		if _, theirs := errors.AsType[SourceError](err); !theirs || !strings.Contains(err.Error(), cause) || a.contents.Load() != before {
 			t.Fatalf("got %v, want the source blamed: %s", err, cause)
 		}

@@ -56,7 +56,7 @@ func grow(b *testing.B, a *Archive, step func()) {
 					last = true
 				case <-time.After(mergeEvery):
 				}
-				for must.Get(a.Merge(context.Background())) {
+				for must.Get(a.Writer.Merge(context.Background())) {
 				}
 			}
 		})
@@ -91,7 +91,7 @@ func BenchmarkBuild(b *testing.B) {
 			m.prove()
 		}
 		making += time.Since(began)
-		must.Pass(b, a.Take(b.Context(), m, a.Top()))
+		must.Pass(b, a.Writer.Take(b.Context(), m, a.Top()))
 		m.forget()
 	})
 	b.ReportMetric(making.Seconds(), "s-making")
@@ -112,7 +112,7 @@ func BenchmarkFillIn(b *testing.B) {
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	source := NewRemote(server.URL, m.chainID)
-	grow(b, to, func() { must.Pass(b, to.Take(b.Context(), source, to.Top())) })
+	grow(b, to, func() { must.Pass(b, to.Writer.Take(b.Context(), source, to.Top())) })
 }
 
 // evict has the next reads come from the disk.

@@ -12,14 +12,14 @@ import (
 
 // confirm shows that an entry's block is anchored, though a thief may have its key. For a block
 // in a gap of its log, the anchor vouches for the first after the gap, so the headers must lead there.
-func (a *Archive) confirm(ctx context.Context, source Source, e *anchor.Entry, slack time.Duration) error {
+func (w *Writer) confirm(ctx context.Context, source Source, e *anchor.Entry, slack time.Duration) error {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	vouched, err := a.cfg.Confirm(asking, e)
+	vouched, err := w.cfg.Confirm(asking, e)
 	if err != nil {
 		return err
 	}
-	for vouched = a.milestones.nearest(e.Proof.Height, vouched); vouched.Height > e.Proof.Height; {
+	for vouched = w.milestones.nearest(e.Proof.Height, vouched); vouched.Height > e.Proof.Height; {
 		from := max(e.Proof.Height, vouched.Height-min(vouched.Height, PageBlocks))
 		blocks, err := blocksLeadingTo(ctx, source, vouched, from, slack)
 		if err != nil {
@@ -28,7 +28,7 @@ func (a *Archive) confirm(ctx context.Context, source Source, e *anchor.Entry, s
 			return fmt.Errorf("its block %d is %w, and it does not show the way from there to block %d", e.Proof.Height, anchor.ErrRetired, vouched.Height)
 		}
 		if vouched = blocks[0]; from > e.Proof.Height {
-			a.milestones.add(vouched)
+			w.milestones.add(vouched)
 		}
 	}
 	if vouched != *e.Proof {

@@ -34,7 +34,7 @@ func TestBlocksInAGapOfTheAnchorsLogMustLeadToTheFirstAfterIt(t *testing.T) {
 	a.cfg.Confirm = func(context.Context, *anchor.Entry) (chain.Header, error) { return m.blocks[len(m.blocks)-1], nil }
 
 	for _, thief := range []Source{stolen, withHeadersOf{stolen, m}} {
-		if err := a.Take(t.Context(), thief, 0); !errors.Is(err, anchor.ErrRetired) {
+		if err := a.Writer.Take(t.Context(), thief, 0); !errors.Is(err, anchor.ErrRetired) {
 			t.Errorf("a thief's block gave %v", err)
 		}
 	}

@@ -133,9 +133,9 @@ func TestASourceThatStallsInALongStretchHoldsUpNoNewBlock(t *testing.T) {
 	a, source := m.open(dir), &stalling{m, 2, make(chan struct{}), make(chan struct{})}
 	must.Pass(t, takeAll(a, m.between(2, 4)))
 	filled, added := make(chan error), make(chan error)
-	go func() { filled <- a.Take(t.Context(), source, 0) }()
+	go func() { filled <- a.Writer.Take(t.Context(), source, 0) }()
 	<-source.stalled
-	go func() { added <- a.Take(t.Context(), m, 4) }()
+	go func() { added <- a.Writer.Take(t.Context(), m, 4) }()
 	select {
 	case err := <-added:
 		must.Pass(t, err)
@@ -143,7 +143,7 @@ func TestASourceThatStallsInALongStretchHoldsUpNoNewBlock(t *testing.T) {
 		t.Fatal("its node's new blocks wait for the gap")
 	}
 	close(source.resumed)
-	must.Pass(t, <-filled, a.scrub(func() error { return nil }))
+	must.Pass(t, <-filled, a.Writer.scrub(func() error { return nil }))
 	if files := len(must.Get(dir.List())); a.Damaged() || a.Size() != paymentsAtOnce+6 || files != 6+len(a.contents.Load().Runs) {
 		t.Errorf("damaged is %v, with %d payments in %d files", a.Damaged(), a.Size(), files)
 	}

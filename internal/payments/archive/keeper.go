@@ -67,10 +67,10 @@ func (k *Keeper) Run(ctx context.Context) error {
 	}
 	repeat(takeEvery, k.take)
 	repeat(takeEvery, k.fill)
-	repeat(takeEvery, k.Archive.scrubAndRest)
+	repeat(takeEvery, k.Archive.Writer.scrubAndRest)
 	repeat(takeEvery, k.mend)
 	for range mergers {
-		repeat(mergeEvery, k.Archive.Merge)
+		repeat(mergeEvery, k.Archive.Writer.Merge)
 	}
 	return tasks.Wait()
 }
@@ -93,7 +93,7 @@ func (k *Keeper) take(ctx context.Context) (more bool, err error) {
 
 func (k *Keeper) awaitMerges(ctx context.Context) (err error) {
 	for len(k.Archive.contents.Load().Runs) > maxRuns && err == nil {
-		if _, err = k.Archive.Merge(ctx); err == nil {
+		if _, err = k.Archive.Writer.Merge(ctx); err == nil {
 			err = wait.For(ctx, mergeEvery)
 		}
 	}
@@ -102,7 +102,7 @@ func (k *Keeper) awaitMerges(ctx context.Context) (err error) {
 
 // takeFrom logs a source's fault.
 func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height, allowed terms) error {
-	err := k.Archive.takeOn(ctx, source, after, allowed)
+	err := k.Archive.Writer.takeOn(ctx, source, after, allowed)
 	if isAtFault(err) && ctx.Err() == nil {
 		k.Log.Warn("the archive took nothing from a source", "source", fmt.Sprint(source), "after_height", after, "cause", err)
 	}

@@ -22,9 +22,9 @@ type BlockPage struct {
 
 // longProofAfter returns the next entry after a height, if that has more blocks than outlines allow, as it can at a deadline.
 // A source's outline counts only as a last resort, since it could make receipts' proofs long by leaving entries out.
-func (a *Archive) longProofAfter(ctx context.Context, after chain.Height, lastResort *Outline) (entry *anchor.Entry) {
-	if a.cfg.NextProof != nil {
-		entry = a.cfg.NextProof(ctx, after)
+func (w *Writer) longProofAfter(ctx context.Context, after chain.Height, lastResort *Outline) (entry *anchor.Entry) {
+	if w.cfg.NextProof != nil {
+		entry = w.cfg.NextProof(ctx, after)
 	}
 	if entry == nil && lastResort != nil {
 		entry = &lastResort.Anchored[0]
@@ -36,12 +36,12 @@ func (a *Archive) longProofAfter(ctx context.Context, after chain.Height, lastRe
 }
 
 // checkedOutline returns a source's oldest stretch after a height. Its batches are yet to be checked.
-func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
+func (w *Writer) checkedOutline(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	o, err := source.Outline(asking, after)
 	if err == nil {
-		err = a.Check(o)
+		err = w.Check(o)
 	}
 	if passedOver := errors.Is(err, history.ErrUnknown) || (err == nil && o.Blocks[0].Height > after); !passedOver {
 		return o, err
@@ -50,7 +50,7 @@ func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain
 	if allowed.lastResort && err == nil {
 		lastResort = o
 	}
-	entry := a.longProofAfter(ctx, after, lastResort)
+	entry := w.longProofAfter(ctx, after, lastResort)
 	if entry == nil {
 		return o, err
 	}
@@ -61,7 +61,7 @@ func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain
 		return o, err
 	}
 	anchored := []anchor.Entry{*entry}
-	return &Outline{Blocks: blocks, Anchored: anchored}, a.Check(&Outline{Blocks: blocks[len(blocks)-2:], Anchored: anchored})
+	return &Outline{Blocks: blocks, Anchored: anchored}, w.Check(&Outline{Blocks: blocks[len(blocks)-2:], Anchored: anchored})
 }
 
 // blocksLeadingTo returns the blocks from a height up to one, or the newest of them that a source has.

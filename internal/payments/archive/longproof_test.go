@@ -36,7 +36,7 @@ func (m *madeChain) openWithAnchor() *Archive {
 func takeWhatItGives(t *testing.T, a *Archive, source Source) {
 	for took := true; took; {
 		took = slices.ContainsFunc(append(a.gaps(), a.Top()), func(after chain.Height) bool {
-			err := a.Take(t.Context(), source, after)
+			err := a.Writer.Take(t.Context(), source, after)
 			if isAtFault(err) {
 				t.Fatal(err)
 			}
@@ -69,8 +69,8 @@ func (s falseBlocks) Blocks(ctx context.Context, top chain.Header) ([]chain.Head
 func TestAFalseBlockInALongProofIsRefused(t *testing.T) {
 	m := chainWithALongProof()
 	a := m.openWithAnchor()
-	must.Pass(t, a.Take(t.Context(), m, 0))
-	if err := a.Take(t.Context(), falseBlocks{m}, a.Top()); !isAtFault(err) {
+	must.Pass(t, a.Writer.Take(t.Context(), m, 0))
+	if err := a.Writer.Take(t.Context(), falseBlocks{m}, a.Top()); !isAtFault(err) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -133,7 +133,7 @@ func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing
 		}
 		harmed = m.open(dir)
 		keepFor(t, 10*restFor, harmed, m, whole)
-		must.Pass(t, harmed.scrub(func() error { return nil }))
+		must.Pass(t, harmed.Writer.scrub(func() error { return nil }))
 		if harmed.Damaged() || !slices.Equal(must.Get(readRows[blockRow](&harmed.blocks, 1, longProofEnds)), must.Get(readRows[blockRow](&whole.blocks, 1, longProofEnds))) {
 			t.Errorf("it differs from its source, and damaged is %t", harmed.Damaged())
 		}

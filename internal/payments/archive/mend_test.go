@@ -32,7 +32,7 @@ func flipMiddle(b []byte) []byte { b[len(b)/2] ^= 1; return b }
 
 func wantMended(t *testing.T, a *Archive, m *madeChain, payments uint64) {
 	t.Helper()
-	must.Pass(t, a.scrub(func() error { return nil }))
+	must.Pass(t, a.Writer.scrub(func() error { return nil }))
 	if a.Damaged() || a.Size() != payments {
 		t.Fatalf("damaged is %v, and it counts %d of %d payments", a.Damaged(), a.Size(), payments)
 	}
@@ -82,7 +82,7 @@ func TestMendsThroughPowerCutsWithOnlyItsContentsLeft(t *testing.T) {
 		}
 	}
 	mend := func(a *Archive) {
-		must.Pass(t, a.scrub(func() error { return nil }))
+		must.Pass(t, a.Writer.scrub(func() error { return nil }))
 		must.Get((&Keeper{Archive: a, Node: m, Log: quiet}).mend(t.Context()))
 	}
 	a, cuts, random := m.open(dir), []*disk.Memory{dir}, rand.New(rand.NewPCG(1, 1))
@@ -92,7 +92,7 @@ func TestMendsThroughPowerCutsWithOnlyItsContentsLeft(t *testing.T) {
 	for _, left := range cuts {
 		a := m.open(left)
 		mend(a)
-		if must.Pass(t, a.scrub(func() error { return nil })); a.Damaged() || a.Size() != payments {
+		if must.Pass(t, a.Writer.scrub(func() error { return nil })); a.Damaged() || a.Size() != payments {
 			t.Fatalf("damaged is %v, and it counts %d of %d payments", a.Damaged(), a.Size(), payments)
 		}
 	}
@@ -130,10 +130,10 @@ func TestAMergeThatMeetsDamageStopsNothing(t *testing.T) {
 		m, dir := variedChain(40), disk.NewMemory()
 		a := m.open(dir)
 		for after := chain.Height(0); after < 20; after += 2 {
-			must.Pass(t, a.Take(t.Context(), m.between(after, after+2), after))
+			must.Pass(t, a.Writer.Take(t.Context(), m.between(after, after+2), after))
 		}
 		disktest.Rewrite(t, dir, a.contents.Load().Runs[0].Name(), flipMiddle)
-		if must.Get(a.Merge(t.Context())); !a.Damaged() {
+		if must.Get(a.Writer.Merge(t.Context())); !a.Damaged() {
 			t.Fatal("the merge did not report the damage")
 		}
 		must.Pass(t, takeAll(a, m)) // these blocks are newer than the condemned index

@@ -11,36 +11,36 @@ import (
 )
 
 // Merge joins a few of the index's runs into one, and reports whether any were due. Several calls may run at once.
-func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
-	due := a.claimRuns()
+func (w *Writer) Merge(ctx context.Context) (merged bool, err error) {
+	due := w.claimRuns()
 	if due == nil {
 		return false, nil
 	}
-	defer a.releaseRuns(due)
+	defer w.releaseRuns(due)
 	bytes := bytesOf(due)
-	if err := a.needRoom(bytes); err != nil {
+	if err := w.needRoom(bytes); err != nil {
 		return false, err
 	}
-	a.promised.Add(bytes)
-	defer a.promised.Add(-bytes)
-	run, err := places.Merge(ctx, a.folder, a.lastRun.Add(1), a.runForm(), due)
+	w.promised.Add(bytes)
+	defer w.promised.Add(-bytes)
+	run, err := places.Merge(ctx, w.folder, w.lastRun.Add(1), w.runForm(), due)
 	if errors.Is(err, reclog.ErrDamaged) {
-		if a.mayMerge(due) {
-			a.condemnIndex(err)
+		if w.mayMerge(due) {
+			w.condemnIndex(err)
 		}
-		return false, a.remove([]places.Run{run})
+		return false, w.remove([]places.Run{run})
 	} else if err != nil {
 		return false, err // the next Open deletes the unfinished file
 	}
 	spent := []places.Run{run}
-	if err := a.save(func(c *contents) {
-		if a.mayMerge(due) {
+	if err := w.save(func(c *contents) {
+		if w.mayMerge(due) {
 			c.Runs, spent = replaced(c.Runs, due, run), due
 		}
 	}); err != nil {
 		return false, err
 	}
-	return true, a.retire(spent)
+	return true, w.retire(spent)
 }
 
 func bytesOf(runs []places.Run) (bytes int64) {
@@ -51,10 +51,10 @@ func bytesOf(runs []places.Run) (bytes int64) {
 }
 
 // mayMerge is false for runs that a new index will replace, or has replaced.
-func (a *Archive) mayMerge(runs []places.Run) bool {
-	condemned := a.damage.index.Load()
+func (w *Writer) mayMerge(runs []places.Run) bool {
+	condemned := w.damage.index.Load()
 	return !slices.ContainsFunc(runs, func(r places.Run) bool {
-		return !slices.Contains(a.contents.Load().Runs, r) || (condemned != nil && slices.Contains(condemned.Runs, r))
+		return !slices.Contains(w.contents.Load().Runs, r) || (condemned != nil && slices.Contains(condemned.Runs, r))
 	})
 }
 
@@ -65,21 +65,21 @@ func (a *Archive) retire(runs []places.Run) error {
 	return a.remove(runs)
 }
 
-func (a *Archive) claimRuns() []places.Run {
-	a.saving.Lock()
-	defer a.saving.Unlock()
-	due := places.Due(slices.DeleteFunc(slices.Clone(a.contents.Load().Runs), func(r places.Run) bool { return a.merging[r] || !a.mayMerge([]places.Run{r}) }))
+func (w *Writer) claimRuns() []places.Run {
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	due := places.Due(slices.DeleteFunc(slices.Clone(w.contents.Load().Runs), func(r places.Run) bool { return w.merging[r] || !w.mayMerge([]places.Run{r}) }))
 	for _, run := range due {
-		a.merging[run] = true
+		w.merging[run] = true
 	}
 	return due
 }
 
-func (a *Archive) releaseRuns(runs []places.Run) {
-	a.saving.Lock()
-	defer a.saving.Unlock()
+func (w *Writer) releaseRuns(runs []places.Run) {
+	w.saving.Lock()
+	defer w.saving.Unlock()
 	for _, run := range runs {
-		delete(a.merging, run)
+		delete(w.merging, run)
 	}
 }
 

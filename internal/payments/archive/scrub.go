@@ -83,22 +83,22 @@ func (a *Archive) checkBlock(height chain.Height) ([]batchRow, error) {
 }
 
 // scrub reads the whole archive, and notes what is damaged. It calls pause often, and ends with pause's error.
-func (a *Archive) scrub(pause func() error) error {
-	for _, run := range a.contents.Load().Runs {
+func (w *Writer) scrub(pause func() error) error {
+	for _, run := range w.contents.Load().Runs {
 		for page := uint64(0); page < run.Pages(); page += scrubPages {
-			a.scrubRun(run, page)
+			w.scrubRun(run, page)
 			if err := pause(); err != nil {
 				return err
 			}
 		}
 	}
 	// It starts anywhere, so that a node that often restarts leaves no part unread for good.
-	top := a.Top()
+	top := w.Top()
 	start := rand.N(top + 1)
 	for i := range top {
 		height := (start+i)%top + 1
-		if _, held := a.holds(height); held {
-			a.scrubBlock(height)
+		if _, held := w.holds(height); held {
+			w.scrubBlock(height)
 			if err := pause(); err != nil {
 				return err
 			}
@@ -107,36 +107,36 @@ func (a *Archive) scrub(pause func() error) error {
 	return nil
 }
 
-func (a *Archive) scrubRun(run places.Run, page uint64) {
-	a.searching.RLock()
-	defer a.searching.RUnlock()
-	if slices.Contains(a.contents.Load().Runs, run) {
-		if err := run.Check(a.folder, page, scrubPages); err != nil {
-			a.condemnIndex(err)
+func (w *Writer) scrubRun(run places.Run, page uint64) {
+	w.searching.RLock()
+	defer w.searching.RUnlock()
+	if slices.Contains(w.contents.Load().Runs, run) {
+		if err := run.Check(w.folder, page, scrubPages); err != nil {
+			w.condemnIndex(err)
 		}
 	}
 }
 
-func (a *Archive) scrubBlock(height chain.Height) {
-	batches, err := a.checkBlock(height)
+func (w *Writer) scrubBlock(height chain.Height) {
+	batches, err := w.checkBlock(height)
 	if err != nil {
-		a.noteDamage(height, err)
+		w.noteDamage(height, err)
 		return
 	}
 	// Checksums pass on a run that another process wrote under the same name.
 	for i := range batches {
 		if header := &batches[i].Header; header.Count > 0 {
-			if _, err := a.batchByID(header.ID()); errors.Is(err, history.ErrUnknown) {
-				a.condemnIndex(fmt.Errorf("it lacks batch %d", header.Seq))
+			if _, err := w.batchByID(header.ID()); errors.Is(err, history.ErrUnknown) {
+				w.condemnIndex(fmt.Errorf("it lacks batch %d", header.Seq))
 			}
 		}
 	}
 }
 
 // scrubAndRest returns when the next scrub is due.
-func (a *Archive) scrubAndRest(ctx context.Context) (again bool, err error) {
+func (w *Writer) scrubAndRest(ctx context.Context) (again bool, err error) {
 	began := time.Now()
-	err = a.scrub(func() error {
+	err = w.scrub(func() error {
 		if worked := time.Since(began); worked >= scrubTurn {
 			_ = wait.For(ctx, scrubRest*min(worked, time.Second)) // a longer turn was a pause of the process
 			began = time.Now()
@@ -145,7 +145,7 @@ func (a *Archive) scrubAndRest(ctx context.Context) (again bool, err error) {
 	})
 	select {
 	case <-ctx.Done():
-	case <-a.damage.suspected:
+	case <-w.damage.suspected:
 	case <-time.After(scrubEvery):
 	}
 	return false, err

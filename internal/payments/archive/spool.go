@@ -23,17 +23,17 @@ type spool struct {
 }
 
 // newSpool names its file as a run that the contents lack, which the next Open deletes.
-func (a *Archive) newSpool() (s *spool, err error) {
-	s = &spool{dir: a.cfg.Dir, name: places.Run{Number: a.lastRun.Add(1)}.Name(), bounds: map[uint64][2]int64{}}
+func (w *Writer) newSpool() (s *spool, err error) {
+	s = &spool{dir: w.cfg.Dir, name: places.Run{Number: w.lastRun.Add(1)}.Name(), bounds: map[uint64][2]int64{}}
 	s.file, err = s.dir.Open(s.name)
 	return s, err
 }
 
 func (s *spool) close() error { return errors.Join(s.file.Close(), s.dir.Remove(s.name)) }
 
-func (a *Archive) fillSpool(ctx context.Context, s *spool, source Source, batches []batchRow) error {
+func (w *Writer) fillSpool(ctx context.Context, s *spool, source Source, batches []batchRow) error {
 	for end := int64(0); len(batches) > 0; {
-		bodies, err := a.fetch(ctx, source, batches)
+		bodies, err := w.fetch(ctx, source, batches)
 		if err != nil {
 			return SourceError{err}
 		}

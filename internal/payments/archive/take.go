@@ -37,8 +37,8 @@ func (e SourceError) Unwrap() error { return e.error }
 
 // Take adds the oldest stretch that a source has in the gap after a height, which is 0 or the end
 // of a span. It wraps history.ErrUnknown if the source has none. Any error but a SourceError or ErrNoRoom is fatal.
-func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) error {
-	return a.takeOn(ctx, source, after, usualTerms)
+func (w *Writer) Take(ctx context.Context, source Source, after chain.Height) error {
+	return w.takeOn(ctx, source, after, usualTerms)
 }
 
 // terms are what a source is allowed.
@@ -54,11 +54,11 @@ type terms struct {
 var usualTerms = terms{slack: 1, maySplit: true}
 
 // takeOn is Take on other terms. One call may fill a gap while another adds to the end.
-func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) (err error) {
-	o, err := a.outlineFrom(ctx, source, after, allowed)
+func (w *Writer) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) (err error) {
+	o, err := w.outlineFrom(ctx, source, after, allowed)
 	var span Span
 	if err == nil {
-		span, err = a.newPart(o, after)
+		span, err = w.newPart(o, after)
 	}
 	if err == nil && span.After.Height > after && !allowed.maySplit {
 		err = errNothingLater
@@ -69,59 +69,59 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 	blocks, batches := o.rows(span.Through)
 	bytes := paymentsIn(batches)*bytesPerPayment + int64(len(blocks)+len(batches))*bytesPerHeader
 	// The node itself is never slow, and gives the blocks past the top.
-	spooled := paymentsIn(batches) >= paymentsAtOnce && span.Through.Height < a.Top()
+	spooled := paymentsIn(batches) >= paymentsAtOnce && span.Through.Height < w.Top()
 	if spooled {
 		bytes += paymentsIn(batches) * chain.EntrySize
 	}
-	if err := a.needRoom(bytes); err != nil {
+	if err := w.needRoom(bytes); err != nil {
 		return err
 	}
-	a.promised.Add(bytes)
-	defer a.promised.Add(-bytes)
+	w.promised.Add(bytes)
+	defer w.promised.Add(-bytes)
 	ctx, cancel := context.WithTimeout(ctx, allowed.slack*patienceFor(batches))
 	defer cancel()
 	var from bodySource = source
 	if spooled {
-		s, failure := a.newSpool()
+		s, failure := w.newSpool()
 		if failure != nil {
 			return failure
 		}
 		defer func() { err = cmp.Or(s.close(), err) }()
-		if err := a.fillSpool(ctx, s, source, batches); err != nil {
+		if err := w.fillSpool(ctx, s, source, batches); err != nil {
 			return err
 		}
 		from = s
 	}
 	// These are all the bodies of a shorter stretch, so a slow source holds up no other writer.
-	bodies, err := a.fetch(ctx, from, batches)
+	bodies, err := w.fetch(ctx, from, batches)
 	if err != nil {
 		return SourceError{err}
 	}
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	t := taking{Archive: a, next: *a.contents.Load()}
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	t := taking{Archive: w.Archive, next: *w.contents.Load()}
 	t.next.Runs = nil
 	err = t.write(ctx, from, blocks, batches, bodies)
-	if failure := a.sync(); failure != nil {
+	if failure := w.sync(); failure != nil {
 		return failure
 	}
 	if err != nil {
-		if failure := a.remove(t.next.Runs); failure != nil {
+		if failure := w.remove(t.next.Runs); failure != nil {
 			return failure
 		}
 		return err
 	}
-	return a.save(func(c *contents) {
+	return w.save(func(c *contents) {
 		c.add(span)
 		c.Runs, c.Payments, c.Tops = append(c.Runs, t.next.Runs...), t.next.Payments, t.next.Tops
 	})
 }
 
 // outlineFrom returns an anchored outline that differs from no block that the archive can still read.
-func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
-	o, err := a.checkedOutline(ctx, source, after, allowed)
-	if err == nil && a.cfg.Confirm != nil {
-		err = a.confirm(ctx, source, &o.Anchored[len(o.Anchored)-1], allowed.slack)
+func (w *Writer) outlineFrom(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
+	o, err := w.checkedOutline(ctx, source, after, allowed)
+	if err == nil && w.cfg.Confirm != nil {
+		err = w.confirm(ctx, source, &o.Anchored[len(o.Anchored)-1], allowed.slack)
 	}
 	if err != nil {
 		return nil, err
@@ -130,11 +130,11 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 		return nil, fmt.Errorf("it was asked for blocks after %d, and gave earlier ones", after)
 	}
 	for _, theirs := range o.Blocks {
-		span, held := a.holds(theirs.Height)
+		span, held := w.holds(theirs.Height)
 		if !held {
 			continue
 		}
-		ours, err := readRow[blockRow](&a.blocks, uint64(theirs.Height))
+		ours, err := readRow[blockRow](&w.blocks, uint64(theirs.Height))
 		if (err == nil && ours.Header != theirs) || (theirs.Height == span.Through.Height && span.Through != theirs) {
 			return nil, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
 		}
@@ -143,9 +143,9 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 }
 
 // newPart returns the part of an outline that lies in the gap after a height.
-func (a *Archive) newPart(o *Outline, after chain.Height) (Span, error) {
+func (w *Writer) newPart(o *Outline, after chain.Height) (Span, error) {
 	span := Span{After: o.Blocks[0], AfterTip: o.Batches[0], Through: o.Blocks[len(o.Blocks)-1]}
-	for _, held := range a.Spans() {
+	for _, held := range w.Spans() {
 		var ours, theirs chain.Header
 		switch {
 		case held.Through.Height == span.After.Height:
@@ -194,7 +194,7 @@ func (t *taking) write(ctx context.Context, source bodySource, blocks []blockRow
 			}
 		}
 		rest = rest[len(bodies):]
-		if bodies, err = t.fetch(ctx, source, rest); err != nil {
+		if bodies, err = t.Writer.fetch(ctx, source, rest); err != nil {
 			return SourceError{err}
 		}
 	}
@@ -248,7 +248,7 @@ type body struct {
 }
 
 // fetch returns the bodies of the first few batches.
-func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchRow) ([]body, error) {
+func (w *Writer) fetch(ctx context.Context, source bodySource, batches []batchRow) ([]body, error) {
 	count := 0
 	for payments := 0; count < len(batches) && payments < paymentsAtOnce; count++ {
 		payments += int(batches[count].Header.Count)
@@ -261,7 +261,7 @@ func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchR
 			fetches.Go(func() error {
 				content, err := source.Body(ctx, header)
 				if err == nil {
-					bodies[i], err = a.digest(chain.BatchOf(*header, content))
+					bodies[i], err = w.digest(chain.BatchOf(*header, content))
 				}
 				if err != nil {
 					// Not wrapped: a source that outlines a batch and then lacks it is at fault.
@@ -275,13 +275,13 @@ func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchR
 }
 
 // digest checks no signature, since a quorum did so before the anchor accepted the body's hash.
-func (a *Archive) digest(batch *chain.Batch) (body, error) {
+func (w *Writer) digest(batch *chain.Batch) (body, error) {
 	if err := batch.VerifyContent(); err != nil {
 		return body{}, err
 	}
-	b := body{entries: batch.Body, attached: batch.Attached, slots: a.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
+	b := body{entries: batch.Body, attached: batch.Attached, slots: w.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
 	if topsOf(batch.Header.Count) > 0 {
-		for _, top := range batch.ReceiptTree(a.chainID)[groupHeight] {
+		for _, top := range batch.ReceiptTree(w.chainID)[groupHeight] {
 			b.tops = append(b.tops, top[:]...)
 		}
 	}

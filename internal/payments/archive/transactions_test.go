@@ -64,7 +64,7 @@ func TestTakesNoBatchWithoutItsOwnTransactions(t *testing.T) {
 		"missing": func(b []byte) []byte { return b[:3*chain.EntrySize] },
 		"extra":   func(b []byte) []byte { return chain.Attach(b, all[0].Bytes()) },
 	} {
-		err := a.Take(t.Context(), liar{Source: m, body: lie}, 0)
+		err := a.Writer.Take(t.Context(), liar{Source: m, body: lie}, 0)
 		if _, theirs := errors.AsType[SourceError](err); !theirs || a.Top() != 0 {
 			t.Fatalf("a %s transaction gave %v", name, err)
 		}

@@ -33,100 +33,100 @@ type missed struct {
 }
 
 // TurnEnded takes the outcome of a proposer's round.
-func (m *Machine) TurnEnded(proposer chain.Key, committed bool) {
-	m.missed.failed[proposer] = !committed
+func (r *Renewals) TurnEnded(proposer chain.Key, committed bool) {
+	r.missed.failed[proposer] = !committed
 }
 
 // missesSitters reports that the need is plain, or has lasted for long enough to hear of those who start a little later.
-func (m *Machine) missesSitters(v *View) bool {
-	s := &m.missed
-	if look := m.contact.looks[silentLooks]; look != s.looked {
+func (r *Renewals) missesSitters(v *View) bool {
+	s := &r.missed
+	if look := r.contact.looks[silentLooks]; look != s.looked {
 		s.looked = look
 		if s.fork != v.Fork {
 			s.fork, s.forkAt = v.Fork, look
 			clear(s.failed)
 		}
-		if !m.needsSitters(v) {
+		if !r.needsSitters(v) {
 			s.since = 0
 		} else if s.since == 0 {
 			s.since = look
 		}
-		s.plain = s.since != 0 && m.needIsPlain(v)
+		s.plain = s.since != 0 && r.needIsPlain(v)
 	}
 	return s.plain || (s.since != 0 && s.looked.Sub(s.since) >= patience)
 }
 
 // needIsPlain reports that a fork would leave a quorum free to sign, and that the absent are no hope:
 // too many sit out for them to make a quorum, or the chain has already waited for them.
-func (m *Machine) needIsPlain(v *View) bool {
+func (r *Renewals) needIsPlain(v *View) bool {
 	sitsOut := func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height }
-	sound, sittingOut := m.stakePresent(v, sitsOut)
-	starting := m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting && !s.SitsOut })
+	sound, sittingOut := r.stakePresent(v, sitsOut)
+	starting := r.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting && !s.SitsOut })
 	if v.Set.IsQuorum(sound) || !v.Set.IsQuorum(sound+sittingOut-starting) {
 		return false
 	}
-	return v.Set.MeetsEveryQuorum(sittingOut) || v.Now.Sub(m.requests.headAt) > m.lateBlock()
+	return v.Set.MeetsEveryQuorum(sittingOut) || v.Now.Sub(r.headAt) > r.lateBlock()
 }
 
-func (m *Machine) needsSitters(v *View) bool {
+func (r *Renewals) needsSitters(v *View) bool {
 	var sound, sittingOut chain.Stake
-	if m.anyMaySitOut(v) {
+	if r.anyMaySitOut(v) {
 		// One that is behind may be freed by catching up.
-		sound, sittingOut = m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height })
+		sound, sittingOut = r.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height })
 	}
 	if sittingOut == 0 || !v.Fresh {
-		clear(m.missed.failed)
+		clear(r.missed.failed)
 		return false
 	}
-	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAhead(v, v.Head.Height, 0) {
+	if !v.Set.IsQuorum(sound+sittingOut) || r.honestPeerAhead(v, v.Head.Height, 0) {
 		return false
 	}
-	if m.awaitsSlowReaders(v, sound) {
-		m.missed.awaited = v.Now
-		clear(m.missed.failed) // those turns lacked only the slow readers
+	if r.awaitsSlowReaders(v, sound) {
+		r.missed.awaited = v.Now
+		clear(r.missed.failed) // those turns lacked only the slow readers
 		return false
 	}
 	if v.Head.Fork < v.Fork {
 		return !v.Set.IsQuorum(sound) // the fork block may be waiting for first starts, and could have no block after it
 	}
-	if m.honestTurnWorked(v) {
-		clear(m.missed.failed) // or liars' wasted turns and the odd honest one would add up to a third
+	if r.honestTurnWorked(v) {
+		clear(r.missed.failed) // or liars' wasted turns and the odd honest one would add up to a third
 	}
 	// Liars can seem sound. If they don't vote the round never ends, and if they vote nil honest turns fail too.
-	failed := v.Set.StakeOf(func(key chain.Key) bool { return m.missed.failed[key] && !m.saysItSitsOut(key) })
-	lateStart := max(m.missed.awaited.Sub(m.requests.headAt), 0) // a slow reader's timeouts began that much later
+	failed := v.Set.StakeOf(func(key chain.Key) bool { return r.missed.failed[key] && !r.saysItSitsOut(key) })
+	lateStart := max(r.missed.awaited.Sub(r.headAt), 0) // a slow reader's timeouts began that much later
 	return !v.Set.IsQuorum(sound) || v.Now.Sub(v.RoundEnds) >= roundSlack+lateStart || v.Set.MeetsEveryQuorum(failed)
 }
 
 // awaitsSlowReaders reports that those who have yet to hear of a young fork may make up its quorum. Another would leave them behind again.
-func (m *Machine) awaitsSlowReaders(v *View, sound chain.Stake) bool {
+func (r *Renewals) awaitsSlowReaders(v *View, sound chain.Stake) bool {
 	behind := v.Set.StakeOf(func(key chain.Key) bool {
-		p := m.peers[key]
-		return p != nil && p.status.Fork < v.Fork && p.heard > m.contact.since()
+		p := r.peers[key]
+		return p != nil && p.status.Fork < v.Fork && p.heard > r.contact.since()
 	})
-	return behind > 0 && v.Set.IsQuorum(sound+behind) && v.Now.Sub(m.missed.forkAt) < slowestReader
+	return behind > 0 && v.Set.IsQuorum(sound+behind) && v.Now.Sub(r.missed.forkAt) < slowestReader
 }
 
-func (m *Machine) honestTurnWorked(v *View) bool {
+func (r *Renewals) honestTurnWorked(v *View) bool {
 	return v.Set.MeetsEveryQuorum(v.Set.StakeOf(func(key chain.Key) bool {
-		failed, ended := m.missed.failed[key]
+		failed, ended := r.missed.failed[key]
 		return ended && !failed
 	}))
 }
 
-func (m *Machine) saysItSitsOut(key chain.Key) bool {
-	p := m.peers[key]
+func (r *Renewals) saysItSitsOut(key chain.Key) bool {
+	p := r.peers[key]
 	return p != nil && p.status.SitsOut
 }
 
 // stakePresent divides the validators that were heard lately, and this one, by whether they sit out.
 // A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.
-func (m *Machine) stakePresent(v *View, sitsOut func(*wire.Status) bool) (sound, sittingOut chain.Stake) {
-	sound, sittingOut = m.stakeSaying(v, func(s *wire.Status) bool { return !sitsOut(s) }), m.stakeSaying(v, sitsOut)
-	own, member := v.Set.Index(m.cfg.Self)
+func (r *Renewals) stakePresent(v *View, sitsOut func(*wire.Status) bool) (sound, sittingOut chain.Stake) {
+	sound, sittingOut = r.stakeSaying(v, func(s *wire.Status) bool { return !sitsOut(s) }), r.stakeSaying(v, sitsOut)
+	own, member := v.Set.Index(r.cfg.Self)
 	switch {
 	case !member:
-	case m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position):
+	case r.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position):
 		sittingOut += v.Set.At(own).Stake
 	default:
 		sound += v.Set.At(own).Stake

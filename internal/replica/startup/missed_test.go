@@ -36,7 +36,7 @@ func TestAForkIsAskedForAtOnceOnlyIfThoseWhoSitOutAreNeeded(t *testing.T) {
 					r.Hear(r.Now, r.key(i+1), &wire.Message{Status: &test.peers[i]})
 				}
 				for _, i := range test.failed {
-					r.TurnEnded(r.key(i), false)
+					r.Renewals.TurnEnded(r.key(i), false)
 				}
 				asked = max(asked, cmp.Or(r.step().Needs...))
 			}
@@ -50,7 +50,7 @@ func TestAForkIsAskedForAtOnceOnlyIfThoseWhoSitOutAreNeeded(t *testing.T) {
 func TestFailedTurnsDoNotAddUpAcrossAnHonestOneThatWorked(t *testing.T) {
 	r := newRig(t, signer.Marks{})
 	turn := func(proposer int, committed bool) {
-		r.TurnEnded(r.key(proposer), committed)
+		r.Renewals.TurnEnded(r.key(proposer), committed)
 		for end := r.Now.Add(3 * time.Second); r.Now < end; r.Now += 50 {
 			for i := 1; i < 4; i++ {
 				r.Hear(r.Now, r.key(i), &wire.Message{Status: &wire.Status{Height: 10, Voting: i > 1, SitsOut: i == 1}})

@@ -25,8 +25,8 @@ func (m *Machine) allAreInTouch(v *View) bool {
 	return o.oldest > m.contact.since() && v.Now.Sub(o.deaf) >= deafFor
 }
 
-func (m *Machine) anyMaySitOut(v *View) bool {
-	return m.overview.sitters || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position)
+func (r *Renewals) anyMaySitOut(v *View) bool {
+	return r.overview.sitters || r.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position)
 }
 
 func (m *Machine) lookOver(v *View) {

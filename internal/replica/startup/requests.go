@@ -19,8 +19,12 @@ const (
 	longestDrip = 95 * time.Second
 )
 
-// requests decides when the node asks the anchor for a fork.
-type requests struct {
+// Renewals decides when the node asks the anchor for a fork. It only reads the rest of the Machine.
+type Renewals struct {
+	*Machine
+	missed    missed
+	unvouched unvouched
+
 	considered chain.Time
 	// head has been the newest block since headAt.
 	head   chain.Header
@@ -35,41 +39,40 @@ type requests struct {
 	hopedAt chain.Time
 }
 
-func (m *Machine) stepRequests(v *View) {
-	r := &m.requests
+func (r *Renewals) stepRequests(v *View) {
 	if !v.Fresh || r.headAt == 0 || r.head != v.Head {
 		r.head, r.headAt = v.Head, v.Now
 	}
-	m.countUnsupplied(v)
-	unvouched := m.lacksWords(v)
+	r.countUnsupplied(v)
+	unvouched := r.lacksWords(v)
 	if unvouched && r.considered < r.headAt {
 		r.considered = 0 // each block that is anchored ends the requests from before it
 	}
 	// Nodes with no seat ask too, since the anchor goes by the set that it requires, which may have left or be yet to come.
-	missed := m.missesSitters(v) || unvouched
-	if (!missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+	missed := r.missesSitters(v) || unvouched
+	if (!missed && !r.halted(v) && !r.stranded(v)) || !r.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
 	r.considered = v.Now
-	m.reached(v, v.Now.Add(requestEvery))
-	if missed || m.stranded(v) || m.forkWouldHelp(v) {
-		m.out.Needs = append(m.out.Needs, anchor.NeedFork)
+	r.reached(v, v.Now.Add(requestEvery))
+	if missed || r.stranded(v) || r.forkWouldHelp(v) {
+		r.out.Needs = append(r.out.Needs, anchor.NeedFork)
 	}
 }
 
 // countUnsupplied leaves out the time without a quorum, since the holders may be among the absent.
 // It can't go by blocks alone: liars can keep those rare while some voters lack the ledger.
-func (m *Machine) countUnsupplied(v *View) {
-	r, lacks := &m.requests, v.Fresh && v.LacksBatch
+func (r *Renewals) countUnsupplied(v *View) {
+	lacks := v.Fresh && v.LacksBatch
 	if !v.Unclaimed || r.unsupplied == 0 {
 		r.hopedAt = v.Now
 	}
 	if passed := v.Now.Sub(r.counted); passed >= requestEvery || !lacks {
 		r.counted = v.Now
-		if lacks && (v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v)) {
-			r.unsupplied += min(passed, m.lateBlock())
+		if lacks && (v.Now.Sub(r.headAt) <= r.lateBlock() || r.hearsAQuorum(v)) {
+			r.unsupplied += min(passed, r.lateBlock())
 			if v.FewHolders {
-				r.scarce += min(passed, m.lateBlock())
+				r.scarce += min(passed, r.lateBlock())
 			}
 		}
 	}
@@ -81,35 +84,34 @@ func (m *Machine) countUnsupplied(v *View) {
 	}
 }
 
-func (m *Machine) hearsAQuorum(v *View) bool {
-	own, member := v.Set.Index(m.cfg.Self)
-	return member && v.Set.IsQuorum(v.Set.At(own).Stake+m.stakeSaying(v, func(*wire.Status) bool { return true }))
+func (r *Renewals) hearsAQuorum(v *View) bool {
+	own, member := v.Set.Index(r.cfg.Self)
+	return member && v.Set.IsQuorum(v.Set.At(own).Stake+r.stakeSaying(v, func(*wire.Status) bool { return true }))
 }
 
 // halted does not count a fork block that is missing, since a node that sits out signs that too.
-func (m *Machine) halted(v *View) bool {
-	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(m.renewalWait()))
+func (r *Renewals) halted(v *View) bool {
+	return v.Fresh && v.Head.Fork == v.Fork && r.reached(v, r.headAt.Add(r.renewalWait()))
 }
 
-func (m *Machine) renewalWait() time.Duration {
-	return max(min(m.cfg.Epoch(), longHalt), m.lateBlock())
+func (r *Renewals) renewalWait() time.Duration {
+	return max(min(r.cfg.Epoch(), longHalt), r.lateBlock())
 }
 
 // stranded reports that the batches which the chain has taken do not come, so that no block can be anchored.
 // It sets no pace while some holder must be honest, since a renewal would then only bring the same loan again.
-func (m *Machine) stranded(v *View) bool {
-	r := &m.requests
-	late := r.unsupplied > m.lateBlock()+beyondLuck || (v.FewHolders && r.scarce > longestDrip)
-	return (late || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
+func (r *Renewals) stranded(v *View) bool {
+	late := r.unsupplied > r.lateBlock()+beyondLuck || (v.FewHolders && r.scarce > longestDrip)
+	return (late || v.Now.Sub(r.hopedAt) > r.renewalWait()) && v.Set.Has(r.cfg.Self)
 }
 
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.
-func (m *Machine) forkWouldHelp(v *View) bool {
-	if member := v.Set.Has(m.cfg.Self); !member || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
+func (r *Renewals) forkWouldHelp(v *View) bool {
+	if member := v.Set.Has(r.cfg.Self); !member || r.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
 		return member
 	}
-	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
+	sound, sittingOut := r.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
 	// Liars can seem sound and never vote, but only so long a halt shows that.
-	tooFew := !v.Set.IsQuorum(sound) || v.Now.Sub(m.requests.headAt) > m.lateBlock()+beyondLuck
+	tooFew := !v.Set.IsQuorum(sound) || v.Now.Sub(r.headAt) > r.lateBlock()+beyondLuck
 	return tooFew && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut)
 }

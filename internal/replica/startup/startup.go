@@ -168,10 +168,9 @@ type Machine struct {
 	listing   listing
 	readiness readiness
 	contact   contact
-	requests  requests
-	missed    missed
-	unvouched unvouched
 	held      map[chain.Key]chain.Vote
+
+	Renewals *Renewals
 
 	state State
 	out   Output
@@ -195,8 +194,9 @@ func New(cfg Config, record signer.Record) *Machine {
 	m := &Machine{
 		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
 		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
-		survey: survey{challenge: cfg.Challenge}, missed: missed{failed: map[chain.Key]bool{}},
+		survey: survey{challenge: cfg.Challenge},
 	}
+	m.Renewals = &Renewals{Machine: m, missed: missed{failed: map[chain.Key]bool{}}}
 	m.marks.LostData = m.marks.LostData || m.marks.Recovering
 	return m
 }
@@ -261,7 +261,7 @@ func (m *Machine) Step(v *View) Output {
 	m.stepContact(v)
 	m.askForStart(v)
 	m.askForEcho(v)
-	m.stepRequests(v)
+	m.Renewals.stepRequests(v)
 	m.markVoids(v)
 	m.settleInheritance(v)
 	m.out.Save = m.unsaved()

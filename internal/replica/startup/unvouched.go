@@ -28,24 +28,24 @@ type unvouched struct {
 }
 
 // WantsWords reports that the node must gather a quorum's words, even if it has no follower.
-func (m *Machine) WantsWords() bool {
-	u := &m.unvouched
+func (r *Renewals) WantsWords() bool {
+	u := &r.unvouched
 	return u.since != 0 && u.looked.Sub(u.since) >= usualRecovery
 }
 
 // lacksWords reports that the chain has long gone on with no quorum to vouch for it.
 // The honest validators that may sign are then no quorum, so liars could as well have stopped it.
-func (m *Machine) lacksWords(v *View) bool {
-	u := &m.unvouched
-	if look := m.contact.looks[silentLooks]; look != u.looked || u.fork != v.Fork {
-		if u.fork != v.Fork || !m.hasSitters(v) {
+func (r *Renewals) lacksWords(v *View) bool {
+	u := &r.unvouched
+	if look := r.contact.looks[silentLooks]; look != u.looked || u.fork != v.Fork {
+		if u.fork != v.Fork || !r.hasSitters(v) {
 			u.since = 0
 		} else if u.since == 0 {
 			u.since = look
 		}
-		if !m.WantsWords() || v.Touched >= u.looked {
+		if !r.WantsWords() || v.Touched >= u.looked {
 			u.waited, u.height = 0, v.Head.Height
-		} else if m.wordsWouldCount(v) {
+		} else if r.wordsWouldCount(v) {
 			u.waited += lookEvery
 		}
 		u.looked, u.fork = look, v.Fork
@@ -53,15 +53,15 @@ func (m *Machine) lacksWords(v *View) bool {
 	return u.waited >= longHalt && v.Head.Height >= u.height+unvouchedBlocks
 }
 
-func (m *Machine) hasSitters(v *View) bool {
-	if !m.anyMaySitOut(v) {
+func (r *Renewals) hasSitters(v *View) bool {
+	if !r.anyMaySitOut(v) {
 		return false
 	}
-	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
-	return v.Fresh && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut) && v.Set.Has(m.cfg.Self)
+	sound, sittingOut := r.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
+	return v.Fresh && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut) && v.Set.Has(r.cfg.Self)
 }
 
 // wordsWouldCount reports that the node has published about all that honest words reach.
-func (m *Machine) wordsWouldCount(v *View) bool {
-	return v.Head.Fork == v.Fork && v.Published == v.Head.Height && !m.honestPeerAhead(v, v.Head.Height, 0)
+func (r *Renewals) wordsWouldCount(v *View) bool {
+	return v.Head.Fork == v.Fork && v.Published == v.Head.Height && !r.honestPeerAhead(v, v.Head.Height, 0)
 }

@@ -90,7 +90,7 @@ func (k *Keeper) lookAtTree() {
 		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq, Tempo: k.Chain.Tempo(),
 		Supplies: k.Orphans.Replay.Offer.Serves().To > 0,
 		Set:      k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
-		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.WantsWords(),
+		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.Renewals.WantsWords(),
 		Replays: published.Height > 0 && !k.CatchUp.Downloading(), Stored: k.Chain.StoredSoFar(),
 		Entries: k.Anchor.Len(), Summary: k.Copy.Newest(), EpochEnds: k.Anchor.Epoch().Ends,
 	})

@@ -18,7 +18,7 @@ func (v *Voter) Commit(certs ...chain.Certificate) {
 			v.Net.Gatherer.Committed(cert.Ballot())
 		}
 		if cert.Header.Height == v.Height.Number && cert.Header.Tip != v.Chain.Head().Tip {
-			v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
+			v.Start.Renewals.TurnEnded(v.Height.ProposerOf(cert.Round), true)
 		}
 		v.Orphans.Committed(cert.Header, v.Now())
 		v.Chain.Commit(&cert)

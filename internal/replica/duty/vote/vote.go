@@ -119,7 +119,7 @@ func (v *Voter) Step() {
 func (v *Voter) leaveRound(round chain.Round) {
 	v.Propose.RoundFailed(round)
 	if proposer := v.Height.ProposerOf(round); !v.Judge.PassesOver(proposer) {
-		v.Start.TurnEnded(proposer, false)
+		v.Start.Renewals.TurnEnded(proposer, false)
 	}
 	v.Height.RoundBegan = v.Now()
 	v.Clock.WakeAt(v.Now())
