@@ -23,7 +23,7 @@ func (r *Replica) markStored(whole *chain.Batch) {
 		r.Upkeep.Wrote(whole.Size())
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
-		r.Tree.Push(whole)
+		r.Tree.Pushes.Push(whole)
 	}
 }
 

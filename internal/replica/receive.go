@@ -56,7 +56,7 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 	if r.blockLog.IsOpen() {
 		r.Vote.OnVotes(p, m.Votes)
 		if m.Notice {
-			r.net.Complain(p, r.Tree.OnNotice(p.Peer, m.Handed))
+			r.net.Complain(p, r.Tree.Posts.OnNotice(p.Peer, m.Handed))
 		}
 	}
 }

@@ -42,6 +42,15 @@ func (t *Tree) downstreamOf(key chain.Key) *downstream {
 // IsDownstream reports whether a peer has a place here.
 func (t *Tree) IsDownstream(key chain.Key) bool { return t.downstreamOf(key) != nil }
 
+func (t *Tree) downstreamKeys(match func(*downstream) bool) (keys []chain.Key) {
+	for _, d := range t.downstreams {
+		if match(d) {
+			keys = append(keys, d.key)
+		}
+	}
+	return keys
+}
+
 func (t *Tree) dropDownstream(key chain.Key) {
 	t.downstreams = slices.DeleteFunc(t.downstreams, func(d *downstream) bool { return d.key == key })
 }

@@ -88,8 +88,8 @@ func (t *Tree) correctFormer() {
 				if slices.Contains(unsure, v.Key) {
 					rivals = all[v.Key]
 				}
-				t.sendWinners(v.Key, rivals)
-				t.sendPosts(v.Key, rivals)
+				t.Posts.sendWinners(v.Key, rivals)
+				t.Posts.sendPosts(v.Key, rivals)
 			}
 		}
 	})

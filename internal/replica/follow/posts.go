@@ -22,9 +22,10 @@ const (
 	postsAtOnce, postsHeld = 1 << 12, 1 << 15
 )
 
-// posts go up from pool to pool, and a validator hands them on as it does its own clients'. Each
+// Posts go up from pool to pool, and a validator hands them on as it does its own clients'. Each
 // pool keeps a payment until a batch decides it, so no fate is ever taken on an upstream's word.
-type posts struct {
+type Posts struct {
+	*Tree
 	sending, checking bool
 	// mark is the pool's, for the last post that was sent to the feed.
 	mark   uint64
@@ -39,67 +40,67 @@ type posts struct {
 }
 
 // OnNotice takes the payments that have ousted rivals at a peer, if that follows this node or may have.
-func (t *Tree) OnNotice(p *peers.Peer, payments []byte) error {
-	if p.Indirect || t.liars.Has(t.now(), p.Key) || (!p.Status.InTree && !t.IsDownstream(p.Key)) {
+func (ps *Posts) OnNotice(p *peers.Peer, payments []byte) error {
+	if p.Indirect || ps.liars.Has(ps.now(), p.Key) || (!p.Status.InTree && !ps.IsDownstream(p.Key)) {
 		return nil
 	}
-	return t.onPosts(parcel{pool.Delivery{From: p.Key, Notice: true}, payments})
+	return ps.onPosts(parcel{pool.Delivery{From: p.Key, Notice: true}, payments})
 }
 
-func (t *Tree) onPosts(p parcel) error {
+func (ps *Posts) onPosts(p parcel) error {
 	if len(p.payments)%chain.PaymentSize != 0 {
 		return fmt.Errorf("%d bytes are no whole number of payments", len(p.payments))
 	}
-	if d := t.downstreamOf(p.From); d != nil {
+	if d := ps.downstreamOf(p.From); d != nil {
 		d.posts.add(p)
 	} else {
-		t.posts.strays.add(p)
+		ps.strays.add(p)
 	}
 	return nil
 }
 
 // checkPosts runs one job at a time, with an equal share for each downstream.
-func (t *Tree) checkPosts() {
-	if t.posts.checking {
+func (ps *Posts) checkPosts() {
+	if ps.checking {
 		return
 	}
-	parcels := t.posts.strays.take()
-	for _, d := range t.downstreams {
+	parcels := ps.strays.take()
+	for _, d := range ps.downstreams {
 		parcels = append(parcels, d.posts.take()...)
 	}
-	t.posts.checking = len(parcels) > 0
-	if !t.posts.checking {
+	ps.checking = len(parcels) > 0
+	if !ps.checking {
 		return
 	}
-	now := t.now()
-	t.cfg.Jobs.Beside(func() func() {
+	now := ps.now()
+	ps.cfg.Jobs.Beside(func() func() {
 		lots := make([]ledger.Lot, len(parcels))
 		for i, parcel := range parcels {
-			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.ReadList(t.cfg.ChainID, parcel.payments), parcel.Delivery)
+			lots[i] = ps.cfg.Pool.WantedFromBelow(now, ledger.ReadList(ps.cfg.ChainID, parcel.payments), parcel.Delivery)
 		}
-		forgers := ledger.DropForged(t.cfg.Verifier, lots)
+		forgers := ledger.DropForged(ps.cfg.Verifier, lots)
 		for i, lot := range lots {
-			t.cfg.Pool.SubmitFromBelow(now, lot, parcels[i].Delivery)
+			ps.cfg.Pool.SubmitFromBelow(now, lot, parcels[i].Delivery)
 		}
 		return func() {
-			t.posts.checking = false
+			ps.checking = false
 			for _, i := range forgers {
-				t.bar(parcels[i].From, ledger.ErrForged)
+				ps.bar(parcels[i].From, ledger.ErrForged)
 			}
 		}
 	})
 }
 
 // passVoidsDown sends them as posts, so that a follower keeps and repeats each as it did the payment.
-func (t *Tree) passVoidsDown() {
-	if !t.cfg.Pool.OwesVoidsBelow() || !t.cfg.Clock.Every(&t.posts.toldAt, beatEvery) {
+func (ps *Posts) passVoidsDown() {
+	if !ps.cfg.Pool.OwesVoidsBelow() || !ps.cfg.Clock.Every(&ps.toldAt, beatEvery) {
 		return
 	}
-	t.cfg.Jobs.Beside(func() func() {
-		voids := t.cfg.Pool.VoidsBelow(postsAtOnce)
+	ps.cfg.Jobs.Beside(func() func() {
+		voids := ps.cfg.Pool.VoidsBelow(postsAtOnce)
 		return func() {
 			for _, follower := range slices.SortedFunc(maps.Keys(voids), chain.Key.Compare) {
-				t.sendPosts(follower, voids[follower])
+				ps.sendPosts(follower, voids[follower])
 			}
 		}
 	})
@@ -122,56 +123,56 @@ func (t *Tree) lagAbove() time.Duration {
 
 // passPostsUp sends the feed what is new. The pool then treats the upstreams as it does a
 // sender's owners: at the pace of blocks it hands on what is overdue, and repeats what cancels.
-func (t *Tree) passPostsUp() {
-	p, stats := &t.posts, t.cfg.Pool.Stats()
-	if p.sending || len(t.upstreams.list) == 0 {
+func (ps *Posts) passPostsUp() {
+	stats := ps.cfg.Pool.Stats()
+	if ps.sending || len(ps.upstreams.list) == 0 {
 		return
 	}
-	if !slices.Contains(t.upstreams.list, p.sentTo) {
-		p.mark = 0
+	if !slices.Contains(ps.upstreams.list, ps.sentTo) {
+		ps.mark = 0
 	}
-	sweeps := p.swept != t.beat && stats.Waiting+stats.Offered > 0
-	if (!sweeps && p.mark >= stats.NewestOffer) || !t.cfg.Clock.Reached(p.sentAt.Add(postGap)) {
+	sweeps := ps.swept != ps.beat && stats.Waiting+stats.Offered > 0
+	if (!sweeps && ps.mark >= stats.NewestOffer) || !ps.cfg.Clock.Reached(ps.sentAt.Add(postGap)) {
 		return
 	}
-	now, mark, up := t.now(), p.mark, &uplinks{maxBatch: t.cfg.MaxBatch(), posts: map[chain.Key][]byte{}}
-	for _, u := range slices.Backward(t.upstreams.list) {
+	now, mark, up := ps.now(), ps.mark, &uplinks{maxBatch: ps.cfg.MaxBatch(), posts: map[chain.Key][]byte{}}
+	for _, u := range slices.Backward(ps.upstreams.list) {
 		up.keys = append(up.keys, u.Key)
 	}
-	p.sending, p.sentTo, p.sentAt, p.swept = true, t.upstreams.list[0], now, t.beat
-	t.cfg.Jobs.Beside(func() func() {
+	ps.sending, ps.sentTo, ps.sentAt, ps.swept = true, ps.upstreams.list[0], now, ps.beat
+	ps.cfg.Jobs.Beside(func() func() {
 		if sweeps {
-			t.cfg.Pool.HandOver(now, pool.ToFeed, math.MaxInt, up)
-			t.cfg.Pool.Tell(now, postsAtOnce, math.MaxInt, up)
+			ps.cfg.Pool.HandOver(now, pool.ToFeed, math.MaxInt, up)
+			ps.cfg.Pool.Tell(now, postsAtOnce, math.MaxInt, up)
 		}
-		newest := up.offer(t.cfg.Pool, mark)
-		censored := slices.ContainsFunc(up.failed, func(p chain.Payment) bool { return t.cfg.Pool.Why(now, &p, p.ID(t.cfg.ChainID)) == "" })
+		newest := up.offer(ps.cfg.Pool, mark)
+		censored := slices.ContainsFunc(up.failed, func(p chain.Payment) bool { return ps.cfg.Pool.Why(now, &p, p.ID(ps.cfg.ChainID)) == "" })
 		return func() {
-			p.sending, p.mark = false, newest
+			ps.sending, ps.mark = false, newest
 			for _, key := range up.keys {
-				t.sendWinners(key, up.winners)
-				t.sendPosts(key, up.posts[key])
+				ps.sendWinners(key, up.winners)
+				ps.sendPosts(key, up.posts[key])
 			}
-			if up.handed > 0 && t.cfg.Pool.Stats().MovedOn > stats.MovedOn { // those that only waited for the pace are no fault of the feed's
-				t.FeedFailed()
+			if up.handed > 0 && ps.cfg.Pool.Stats().MovedOn > stats.MovedOn { // those that only waited for the pace are no fault of the feed's
+				ps.FeedFailed()
 			}
-			if censored && t.lagAbove() == 0 {
-				t.blame()
+			if censored && ps.lagAbove() == 0 {
+				ps.blame()
 			}
 		}
 	})
 }
 
 // sendWinners must come before the same payments' posts, or a late loser could get between them and pass for the newer.
-func (t *Tree) sendWinners(to chain.Key, payments []byte) {
+func (ps *Posts) sendWinners(to chain.Key, payments []byte) {
 	for some := range chain.ListPieces(payments, postsAtOnce) {
-		t.cfg.Node.Send(to, wire.About(wire.Handed{Payments: some, Notice: true}))
+		ps.cfg.Node.Send(to, wire.About(wire.Handed{Payments: some, Notice: true}))
 	}
 }
 
-func (t *Tree) sendPosts(to chain.Key, payments []byte) {
+func (ps *Posts) sendPosts(to chain.Key, payments []byte) {
 	for some := range chain.ListPieces(payments, postsAtOnce) {
-		t.cfg.Node.Send(to, wire.About(wire.Posts(some)))
+		ps.cfg.Node.Send(to, wire.About(wire.Posts(some)))
 	}
 }
 

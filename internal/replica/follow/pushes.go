@@ -20,8 +20,9 @@ const (
 	pushTime = 4 * time.Microsecond
 )
 
-// pushes send news down unasked, since a pull would cost each level three round trips.
-type pushes struct {
+// Pushes send news down unasked, since a pull would cost each level three round trips.
+type Pushes struct {
+	*Tree
 	// entries is how much of the anchor's log has been pushed, and commits have yet to be.
 	entries uint64
 	commits []chain.Certificate
@@ -30,97 +31,87 @@ type pushes struct {
 }
 
 // Committed takes certificates that have extended the head.
-func (t *Tree) Committed(certs []chain.Certificate) {
-	t.pushes.commits = append(t.pushes.commits, certs...)
+func (p *Pushes) Committed(certs []chain.Certificate) {
+	p.commits = append(p.commits, certs...)
 }
 
-func (t *Tree) downstreamKeys(match func(*downstream) bool) (keys []chain.Key) {
-	for _, d := range t.downstreams {
-		if match(d) {
-			keys = append(keys, d.key)
-		}
-	}
-	return keys
-}
-
-func (t *Tree) pushNews() {
-	p := &t.pushes
+func (p *Pushes) pushNews() {
 	from, commits := p.entries, p.commits
-	p.entries, p.commits = t.view.Entries, nil
-	p.taken = slices.DeleteFunc(p.taken, func(ref chain.BatchRef) bool { return ref.Seq < t.view.needs() })
-	if len(t.downstreams) == 0 || (from == p.entries && len(commits) == 0) {
+	p.entries, p.commits = p.view.Entries, nil
+	p.taken = slices.DeleteFunc(p.taken, func(ref chain.BatchRef) bool { return ref.Seq < p.view.needs() })
+	if len(p.downstreams) == 0 || (from == p.entries && len(commits) == 0) {
 		return
 	}
-	news := wire.News{Status: t.cfg.Node.Status()}
+	news := wire.News{Status: p.cfg.Node.Status()}
 	if p.entries-from <= pushedEntries {
-		news.Entries = t.cfg.Node.Entries(from, pushedEntries)
+		news.Entries = p.cfg.Node.Entries(from, pushedEntries)
 	}
 	if len(commits) > pushedCommits {
 		commits = nil
 	}
-	t.cfg.Node.SendAll(t.downstreamKeys(func(*downstream) bool { return true }), news.With(wire.Commits(commits)))
+	p.cfg.Node.SendAll(p.downstreamKeys(func(*downstream) bool { return true }), news.With(wire.Commits(commits)))
 }
 
 // Push sends a new batch to the followers that this node feeds. A validator has it two votes before it commits.
-func (t *Tree) Push(whole *chain.Batch) {
-	p, seq := &t.pushes, whole.Header.Seq
+func (p *Pushes) Push(whole *chain.Batch) {
+	seq := whole.Header.Seq
 	fed := func(d *downstream) bool {
-		return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < t.view.Tempo.In(feedWithin)
+		return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < p.view.Tempo.In(feedWithin)
 	}
 	ref := whole.Header.Ref()
-	if !slices.ContainsFunc(t.downstreams, fed) || seq+t.view.Tempo.In(peers.InStepFor) < t.view.Head.Tip.Seq || slices.Contains(p.sent, ref) {
+	if !slices.ContainsFunc(p.downstreams, fed) || seq+p.view.Tempo.In(peers.InStepFor) < p.view.Head.Tip.Seq || slices.Contains(p.sent, ref) {
 		return
 	}
 	p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
 	send := func(to []chain.Key, body []byte) {
-		t.cfg.Node.SendAll(to, wire.About(wire.Pushed{Whole: &chain.Batch{Header: whole.Header, Body: body, Attached: whole.Attached}}))
+		p.cfg.Node.SendAll(to, wire.About(wire.Pushed{Whole: &chain.Batch{Header: whole.Header, Body: body, Attached: whole.Attached}}))
 	}
-	known := t.cfg.Node.KnownAccounts()
+	known := p.cfg.Node.KnownAccounts()
 	unpacks := func(d *downstream) bool { return whole.Len() > 0 && int(d.plea.Accounts) >= max(known, 1) }
-	send(t.downstreamKeys(func(d *downstream) bool { return fed(d) && !unpacks(d) }), whole.Body)
-	if readers := t.downstreamKeys(func(d *downstream) bool { return fed(d) && unpacks(d) }); len(readers) > 0 {
-		t.cfg.Jobs.Beside(func() func() {
-			body := t.cfg.Packer.ShortestBody(whole, known)
+	send(p.downstreamKeys(func(d *downstream) bool { return fed(d) && !unpacks(d) }), whole.Body)
+	if readers := p.downstreamKeys(func(d *downstream) bool { return fed(d) && unpacks(d) }); len(readers) > 0 {
+		p.cfg.Jobs.Beside(func() func() {
+			body := p.cfg.Packer.ShortestBody(whole, known)
 			return func() { send(readers, body) }
 		})
 	}
 }
 
 // onPushed passes a batch on once its hashes are right, so that all levels check its signatures at the same time.
-func (t *Tree) onPushed(from chain.Key, pushed *chain.Batch) {
-	p, ref, rivals := &t.pushes, pushed.Header.Ref(), 0
+func (p *Pushes) onPushed(from chain.Key, pushed *chain.Batch) {
+	ref, rivals := pushed.Header.Ref(), 0
 	for _, other := range p.taken {
 		if other.Seq == ref.Seq {
 			rivals++
 		}
 	}
-	timely := ref.Seq >= t.view.needs() && ref.Seq <= max(t.view.Head.Tip.Seq, t.view.CarryEnd)+takenAhead
-	if !t.IsUpstream(from) || !timely || rivals >= takenEach || len(p.taken) >= takenInAll || t.Expects(ref) || int(pushed.Header.Count) > chain.LargestReplay(t.cfg.MaxBatch()) {
+	timely := ref.Seq >= p.view.needs() && ref.Seq <= max(p.view.Head.Tip.Seq, p.view.CarryEnd)+takenAhead
+	if !p.IsUpstream(from) || !timely || rivals >= takenEach || len(p.taken) >= takenInAll || p.Expects(ref) || int(pushed.Header.Count) > chain.LargestReplay(p.cfg.MaxBatch()) {
 		return
 	}
 	p.taken = append(p.taken, ref)
-	t.cfg.Jobs.Beside(func() func() {
-		body, err := t.cfg.Packer.WholeBody(pushed.Body, int(pushed.Header.Count))
+	p.cfg.Jobs.Beside(func() func() {
+		body, err := p.cfg.Packer.WholeBody(pushed.Body, int(pushed.Header.Count))
 		whole := &chain.Batch{Header: pushed.Header, Body: body, Attached: pushed.Attached}
 		if err == nil {
-			err = whole.VerifyHashes(t.cfg.ChainID)
+			err = whole.VerifyHashes(p.cfg.ChainID)
 		}
 		return func() {
 			if err != nil {
 				p.taken = slices.DeleteFunc(p.taken, func(other chain.BatchRef) bool { return other == ref })
-				t.Lied(from, err)
+				p.Lied(from, err)
 				return
 			}
-			t.Push(whole)
-			t.cfg.Node.TakeBatch(whole)
+			p.Push(whole)
+			p.cfg.Node.TakeBatch(whole)
 		}
 	})
 }
 
 // Expects reports that a batch was pushed, and may yet commit.
-func (t *Tree) Expects(ref chain.BatchRef) bool { return slices.Contains(t.pushes.taken, ref) }
+func (p *Pushes) Expects(ref chain.BatchRef) bool { return slices.Contains(p.taken, ref) }
 
 // Awaits reports that the batch of a block which committed at some time may still be on its way unasked.
-func (t *Tree) Awaits(batch chain.BatchHeader, committed chain.Time) bool {
-	return t.role == Follower && t.Current() && !t.cfg.Clock.Reached(committed.Add(peers.InFlight+time.Duration(batch.Count)*pushTime))
+func (p *Pushes) Awaits(batch chain.BatchHeader, committed chain.Time) bool {
+	return p.role == Follower && p.Current() && !p.cfg.Clock.Reached(committed.Add(peers.InFlight+time.Duration(batch.Count)*pushTime))
 }

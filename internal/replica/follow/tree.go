@@ -163,18 +163,21 @@ type Tree struct {
 	downstreams []*downstream
 	lease       lease
 	answers     answers
-	pushes      pushes
-	posts       posts
 	former      former
 	log         logWatch
 	// liars have lately sent a forgery.
 	liars bars.List
+
+	Pushes *Pushes
+	Posts  *Posts
 }
 
 // New returns a Tree that has no role until its first Look.
 func New(cfg Config) *Tree {
 	seed := chain.Digest("kestrel/tree-dice/v1", []chain.Hash{cfg.Secret})
-	return &Tree{cfg: cfg, self: cfg.Key.Public(), dice: rand.New(rand.NewChaCha8(seed)), search: search{oldest: map[chain.Key]uint64{}}}
+	t := &Tree{cfg: cfg, self: cfg.Key.Public(), dice: rand.New(rand.NewChaCha8(seed)), search: search{oldest: map[chain.Key]uint64{}}}
+	t.Pushes, t.Posts = &Pushes{Tree: t}, &Posts{Tree: t}
+	return t
 }
 
 // Become takes the key of a standby that has taken over.
@@ -194,7 +197,7 @@ func (t *Tree) Look(v View) {
 		t.lease.recount = true
 	}
 	if v.Fork != t.view.Fork {
-		t.pushes.taken, t.search.failures = nil, 0
+		t.Pushes.taken, t.search.failures = nil, 0
 	}
 	t.view = v
 	if !v.Serving {
@@ -233,9 +236,9 @@ func (t *Tree) nextRole() Role {
 // Step acts on the inputs so far, by the last Look.
 func (t *Tree) Step() {
 	t.signWords()
-	t.pushNews()
-	t.checkPosts()
-	t.passVoidsDown()
+	t.Pushes.pushNews()
+	t.Posts.checkPosts()
+	t.Posts.passVoidsDown()
 	t.correctFormer()
 	t.cfg.Pool.HearOfLag(t.lagAbove())
 	if t.role == Member && !t.gathers() {
@@ -261,7 +264,7 @@ func (t *Tree) Step() {
 	t.stepSearch()
 	t.watchLog()
 	if t.role.Follows() {
-		t.passPostsUp()
+		t.Posts.passPostsUp()
 	}
 }
 
@@ -282,9 +285,9 @@ func (t *Tree) Receive(p *peers.Peer, m wire.Tree) error {
 	case *wire.Place:
 		t.onPlace(p, m)
 	case wire.Pushed:
-		t.onPushed(p.Key, m.Whole)
+		t.Pushes.onPushed(p.Key, m.Whole)
 	case wire.Posts:
-		return t.onPosts(parcel{pool.Delivery{From: p.Key}, m})
+		return t.Posts.onPosts(parcel{pool.Delivery{From: p.Key}, m})
 	}
 	return nil
 }

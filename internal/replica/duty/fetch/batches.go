@@ -41,7 +41,7 @@ func (f *Fetcher) takesBody(p *network.Peer, whole *chain.Batch, cover *wire.Pro
 // OnPushed takes a batch from a follower's upstream.
 func (f *Fetcher) OnPushed(whole *chain.Batch) {
 	ref := whole.Header.Ref()
-	if !f.Tree.Expects(ref) || f.Upkeep.Disk().Full {
+	if !f.Tree.Pushes.Expects(ref) || f.Upkeep.Disk().Full {
 		return
 	}
 	f.Chain.Note(whole.Header)

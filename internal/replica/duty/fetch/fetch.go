@@ -108,7 +108,7 @@ func (f *Fetcher) Step() {
 	}
 	f.passLostBlocks()
 	f.Chain.DropBodies(func(ref chain.BatchRef) bool {
-		return f.CatchUp.Needs(ref) || f.Spread.Receiver.Expects(ref) || f.Tree.Expects(ref) || f.Orphans.Probed(ref)
+		return f.CatchUp.Needs(ref) || f.Spread.Receiver.Expects(ref) || f.Tree.Pushes.Expects(ref) || f.Orphans.Probed(ref)
 	})
 }
 

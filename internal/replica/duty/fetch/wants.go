@@ -9,7 +9,7 @@ import (
 
 // Wants reports that a batch is still worth checking.
 func (f *Fetcher) Wants(ref chain.BatchRef) bool {
-	return ref == f.Judge.Wanted() || ref == f.Chain.Head().Tip || f.CatchUp.Needs(ref) || f.Height.IsInPlay(ref) || f.Tree.Expects(ref) || f.Orphans.Probed(ref)
+	return ref == f.Judge.Wanted() || ref == f.Chain.Head().Tip || f.CatchUp.Needs(ref) || f.Height.IsInPlay(ref) || f.Tree.Pushes.Expects(ref) || f.Orphans.Probed(ref)
 }
 
 // carryThrough returns the end of the carry, unless a vote waits for a batch that is off its way.
@@ -32,7 +32,7 @@ func (f *Fetcher) awaited(ref chain.BatchRef) bool {
 
 // pushAwaited reports that a follower's feed may be sending the head's batch.
 func (f *Fetcher) pushAwaited(ref chain.BatchRef) bool {
-	return ref == f.Chain.Head().Tip && !f.Carrying() && f.Tree.Awaits(f.Chain.Batch(ref.ID).Header, f.Height.Began)
+	return ref == f.Chain.Head().Tip && !f.Carrying() && f.Tree.Pushes.Awaits(f.Chain.Batch(ref.ID).Header, f.Height.Began)
 }
 
 // othersBack reports that someone besides the proposer can serve the present round's batch. Were every voter to

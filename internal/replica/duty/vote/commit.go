@@ -26,7 +26,7 @@ func (v *Voter) Commit(certs ...chain.Certificate) {
 	}
 	if len(adopted) > 0 {
 		v.BlockLog.Keep(adopted...)
-		v.Tree.Committed(adopted)
+		v.Tree.Pushes.Committed(adopted)
 		v.EnterHeight()
 	}
 }
