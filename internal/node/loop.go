@@ -98,7 +98,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.sparesAnchor.Store(!l.replica.Poll.Needed() && !isRetired)
 		l.wantsLines.Store(l.replica.Poll.WantsLines())
 		l.well.Store(l.hasSigner && l.replica.Well())
-		l.history.SetState(state)
+		l.history.Writer.SetState(state)
 		l.contact.SetKeyRetired(isRetired)
 		l.contact.SetOnlyFollows(l.replica.Tree.Role() == follow.Follower && !l.hasSigner) // a standby may have to vote at any moment
 		anchorKeys, _ := l.replica.Poll.Freshness.Keys()
@@ -107,7 +107,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(l.clock.AnchorLead())
 		// Should the loop or the index now stall, the node must not go on saying that it is current.
-		holds := min(lease, l.history.CheckPace(l.replica.Tree.HoldsFor(lease+history.MaxLag)))
+		holds := min(lease, l.history.Writer.CheckPace(l.replica.Tree.HoldsFor(lease+history.MaxLag)))
 		l.stepped.Store(began.Add(holds - lease).UnixNano())
 		for _, done := range l.afterStep {
 			close(done)

@@ -111,7 +111,7 @@ func (n *node) openHistory() error {
 		return err
 	}
 	n.closers = append(n.closers, n.history.Close)
-	if damage := n.history.Damage(); damage != nil {
+	if damage := n.history.Incidents.Damage(); damage != nil {
 		n.log.Warn("found damage in the record of resets and evidence; check this machine's disk", "cause", damage)
 	}
 	return nil
@@ -151,7 +151,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Tree:  n.treeSettings(links),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
-		Data: data, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
+		Data: data, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history.Writer, ObserverNeeds: n.history.Writer.FirstNeeded, Log: n.log,
 	}
 	if n.keeper != nil {
 		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)
@@ -182,7 +182,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	n.tasks.Go(func() error { <-anchor.surveyed; anchor.follow(ctx); return nil })
 	n.tasks.Go(func() error { <-anchor.surveyed; n.env.lines.Run(ctx); return nil })
 	n.tasks.Go(func() error { return n.markIfMisled(anchor.watchKey(ctx)) })
-	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
+	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Writer.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })
 	return nil
 }

@@ -81,7 +81,7 @@ func (w *world) harmEachFile(n *node, harm string, together func(name, other str
 		n.harmFiles(harm, func(other string) bool { return together(name, other) })
 		n.start()
 		w.awaitWholeHistory(n, paid, "harm to "+name)
-		w.expect(len(n.process.history.Resets()) > 0, "it has forgotten the reset, after harm to %s", name)
+		w.expect(len(n.process.history.Incidents.Resets()) > 0, "it has forgotten the reset, after harm to %s", name)
 	}
 	w.payOneByOne(uint64(len(paid)), 1)
 }

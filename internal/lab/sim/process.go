@@ -125,7 +125,7 @@ func (p *process) assemble() (err error) {
 	if err != nil {
 		return err
 	}
-	p.watch = &watch{Observer: p.history, p: p}
+	p.watch = &watch{Observer: p.history.Writer, p: p}
 	key, standsByFor, signerDisk, memory := p.keyConfig()
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: key, Lease: p.lease, StandsByFor: standsByFor, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),

@@ -58,12 +58,12 @@ func TestClientsHearOfNoResetThatNoQuorumHasSaved(t *testing.T) {
 		h := w.nodes[0].process.history
 		before := h.Chain()
 		_, err := h.Block(before.Height)
-		w.expect(before.Ready && before.Fork == 0 && len(h.Resets()) == 0, "clients see %+v, and the resets %v", before, h.Resets())
+		w.expect(before.Ready && before.Fork == 0 && len(h.Incidents.Resets()) == 0, "clients see %+v, and the resets %v", before, h.Incidents.Resets())
 		w.expect(errors.Is(err, history.ErrBusy), "a read of the newest block gives %v", err)
 
 		w.endFaults()
 		w.within(commitLimit, "clients hear of the reset", func() bool { return h.Chain().Fork == 1 })
-		w.expect(h.Resets()[0].LastDiscarded == before.Height, "the resets are %v", h.Resets())
+		w.expect(h.Incidents.Resets()[0].LastDiscarded == before.Height, "the resets are %v", h.Incidents.Resets())
 	})
 }
 

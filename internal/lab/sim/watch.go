@@ -128,7 +128,7 @@ func (o *watch) afterStep() error {
 	p.noteSavedFork()
 	w.model.notePresumed(p)
 	state := p.replica.Ready.State()
-	p.history.SetState(history.State(state))
+	p.history.Writer.SetState(history.State(state))
 	if p.honest() {
 		p.checkCurrent()
 	}
@@ -164,7 +164,7 @@ func (p *process) noteSavedFork() {
 }
 
 func (o *watch) drain() error {
-	err := o.p.history.Drain()
+	err := o.p.history.Writer.Drain()
 	o.changed, o.indexed, o.indexedFork = false, o.head, o.p.history.Chain().Fork
 	return err
 }

@@ -29,7 +29,7 @@ func ReadAcknowledgement(dataDir string) (a Acknowledgement) {
 
 // dropStaleAcknowledgement removes one that has outlived its record of evidence, or it would cover cases yet to come.
 func (con *console) dropStaleAcknowledgement() {
-	if ReadAcknowledgement(con.DataDir).Cases > con.History.Cases() {
+	if ReadAcknowledgement(con.DataDir).Cases > con.History.Incidents.Cases() {
 		if err := os.Remove(filepath.Join(con.DataDir, acknowledgementName)); err != nil {
 			con.Log.Error("an old acknowledgement may hide new double signing", "error", err)
 		}
@@ -46,7 +46,7 @@ func (con *console) noteAcknowledged(o, before *Overview) {
 	a := ReadAcknowledgement(con.DataDir)
 	o.NewEvidence, o.seatAcknowledged = o.Evidence > a.Cases, o.LostSeat == a.LostSeat
 	if o.NewEvidence {
-		kept := con.History.Evidence()
+		kept := con.History.Incidents.Evidence()
 		for _, proof := range kept[max(0, len(kept)-(o.Evidence-a.Cases)):] {
 			if !slices.Contains(o.accused, proof.Validator) {
 				o.accused = append(o.accused, proof.Validator)

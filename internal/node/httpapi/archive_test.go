@@ -213,7 +213,7 @@ func TestAnOutlinePassesOverBlocksFromBeforeTheSummary(t *testing.T) {
 	must.Pass(t, log.StartFrom(whole.Summarize(keys.TestWallet("anchor", 0), anchor.Period{Batches: 2})))
 	log.Append(whole.Entries(log.Len(), 100))
 	n.server.OnLoop = func(_ context.Context, f func(Replica)) error { f(summarized{testReplica{n.Chain}, log}); return nil }
-	n.History.SetState(history.State{})
+	n.History.Writer.SetState(history.State{})
 	outline, err := recent{n.server.reader}.Outline(t.Context(), 0)
 	if err != nil || log.First() == 0 || outline.Blocks[len(outline.Blocks)-1].Height != n.Final {
 		t.Errorf("with a log from entry %d: %v", log.First(), err)

@@ -20,8 +20,8 @@ func TestOnlyAnswersThatAResetWouldChangeWaitForItToLast(t *testing.T) {
 	n.Finalize(1)
 	n.Commit(doubted, n.PayOrder(order, 5))
 	parked := n.waitFor(n.path(doubted) + "?wait=final&timeout=1m")
-	n.History.Doubted(n.Blocks[1].Header)
-	must.Pass(t, n.History.Drain())
+	n.History.Writer.Doubted(n.Blocks[1].Header)
+	must.Pass(t, n.History.Writer.Drain())
 
 	untouched, touched := "/v1/accounts/"+final.From.String(), "/v1/accounts/"+doubted.From.String()
 	var calls sync.WaitGroup

@@ -186,10 +186,10 @@ func (con *console) look(ctx context.Context) (look, error) {
 	if o.Height == 0 && o.Now < con.Genesis.Time {
 		o.Waiting = "the genesis time, " + time.UnixMilli(int64(con.Genesis.Time)).UTC().Format(time.RFC3339)
 	}
-	if resets := con.History.Resets(); len(resets) > 0 {
+	if resets := con.History.Incidents.Resets(); len(resets) > 0 {
 		o.LastReset = &resets[len(resets)-1]
 	}
-	o.Evidence = con.History.Cases()
+	o.Evidence = con.History.Incidents.Cases()
 	con.noteAcknowledged(&o, &last.overview)
 	validators := o.countVotes(voters)
 	validators.Candidates = candidates
@@ -235,9 +235,9 @@ func (con *console) getReadiness(c *call) error {
 }
 
 func (con *console) getResets(c *call) error {
-	return c.answer(func() (any, error) { return api.Resets{Resets: con.History.Resets()}, nil })
+	return c.answer(func() (any, error) { return api.Resets{Resets: con.History.Incidents.Resets()}, nil })
 }
 
 func (con *console) getEvidence(c *call) error {
-	return c.answer(func() (any, error) { return api.Evidence{Evidence: con.History.Evidence()}, nil })
+	return c.answer(func() (any, error) { return api.Evidence{Evidence: con.History.Incidents.Evidence()}, nil })
 }

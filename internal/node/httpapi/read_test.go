@@ -111,7 +111,7 @@ func TestBlocksBatchesAndAccountsThroughAReset(t *testing.T) {
 		t.Errorf("the resets are %+v", got)
 	}
 	vote := chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Step: chain.Prevote}}}
-	n.History.Equivocated(chain.Equivocation{First: vote, Second: vote})
+	n.History.Writer.Equivocated(chain.Equivocation{First: vote, Second: vote})
 	if got := get[api.Evidence](n, "/v1/evidence"); len(got.Evidence) != 1 {
 		t.Errorf("the evidence is %+v", got)
 	}
@@ -160,8 +160,8 @@ func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 			return &api.AnchorGroup{Members: []api.AnchorMember{}}, nil
 		}
 	})
-	n.History.SetState(history.State{})
-	if err := n.History.Drain(); err != nil {
+	n.History.Writer.SetState(history.State{})
+	if err := n.History.Writer.Drain(); err != nil {
 		t.Fatal(err)
 	}
 	loading := Loading(n.Genesis, n.server.Metrics, nil)

@@ -24,8 +24,8 @@ func (n *testNode) settleUnread(payments ...chain.Payment) {
 	n.Silent = true
 	n.settle(payments...)
 	n.Silent = false
-	n.History.Committed(n.Head(), n.Batches(parent.Tip, n.Head().Tip))
-	n.History.Finalized(n.Head())
+	n.History.Writer.Committed(n.Head(), n.Batches(parent.Tip, n.Head().Tip))
+	n.History.Writer.Finalized(n.Head())
 }
 
 func TestANodeWhoseIndexHasStalledSaysSo(t *testing.T) {
@@ -37,14 +37,14 @@ func TestANodeWhoseIndexHasStalledSaysSo(t *testing.T) {
 			n := newTestNode(t)
 			p := n.Pay(0, 1, 1, 0)
 			waiting, next := n.waitFor(n.path(p)+"?wait=final&timeout=5m"), n.events("", "")
-			n.History.CheckPace(c.currentFor)
+			n.History.Writer.CheckPace(c.currentFor)
 			n.settleUnread(p)
 			n.tick(c.limit - time.Millisecond)
-			if left := n.History.CheckPace(time.Hour); left != time.Millisecond || !get[api.Status](n, "/v1/status").Ready {
+			if left := n.History.Writer.CheckPace(time.Hour); left != time.Millisecond || !get[api.Status](n, "/v1/status").Ready {
 				t.Fatalf("just before the limit it is unready, or has %s left", left)
 			}
 			n.tick(time.Millisecond)
-			n.History.CheckPace(time.Hour)
+			n.History.Writer.CheckPace(time.Hour)
 			for _, got := range []answer{n.do(http.MethodGet, n.path(p), nil), n.do(http.MethodGet, "/readyz", nil)} {
 				wantRefusal(t, got, http.StatusServiceUnavailable, api.CodeNotReady, "")
 			}
@@ -53,7 +53,7 @@ func TestANodeWhoseIndexHasStalledSaysSo(t *testing.T) {
 			if e := next(); e.name != "" {
 				t.Errorf("the stream gave %+v", e)
 			}
-			must.Pass(t, n.History.Drain())
+			must.Pass(t, n.History.Writer.Drain())
 			n.wantStatus(p, chain.StatusFinal)
 		})
 	}
@@ -62,7 +62,7 @@ func TestANodeWhoseIndexHasStalledSaysSo(t *testing.T) {
 func TestAStalledIndexDoesNotHideThatTheNodeIsCutOff(t *testing.T) {
 	n := newTestNode(t)
 	waiting := n.waitFor(n.path(n.Pay(0, 1, 1, 0)) + "?wait=final&timeout=1m")
-	n.History.SetState(history.State{Ready: true, CutOff: true})
+	n.History.Writer.SetState(history.State{Ready: true, CutOff: true})
 	wantRefusal(t, <-waiting, http.StatusServiceUnavailable, api.CodeCutOff, "")
 }
 
@@ -70,9 +70,9 @@ func TestWhatHistoryHasYetToReadIsKeptFromPruning(t *testing.T) {
 	n := newTestNode(t)
 	n.settle()
 	n.settleUnread(n.Pay(0, 1, 1, 0))
-	waiting := n.History.FirstNeeded()
-	must.Pass(t, n.History.Drain())
-	if idle := n.History.FirstNeeded(); waiting != n.Head().Tip.Seq || idle != math.MaxUint64 {
+	waiting := n.History.Writer.FirstNeeded()
+	must.Pass(t, n.History.Writer.Drain())
+	if idle := n.History.Writer.FirstNeeded(); waiting != n.Head().Tip.Seq || idle != math.MaxUint64 {
 		t.Errorf("it needs the batches from %d, and then from %d", waiting, idle)
 	}
 }
@@ -180,6 +180,6 @@ func TestAStreamEndsAtANodeThatStaysUnready(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t)
 	n.events("", "")
-	n.History.SetState(history.State{})
+	n.History.Writer.SetState(history.State{})
 	waitUntil(t, "the stream has ended", func() bool { return n.server.reader.streams.Used() == 0 })
 }

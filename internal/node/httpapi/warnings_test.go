@@ -144,7 +144,7 @@ func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {
 	})
 	signTwice := func(height chain.Height) {
 		vote := chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height, Step: chain.Prevote}}}
-		n.History.Equivocated(chain.Equivocation{Validator: chain.Key{7}, First: vote, Second: vote})
+		n.History.Writer.Equivocated(chain.Equivocation{Validator: chain.Key{7}, First: vote, Second: vote})
 		waitUntil(t, "a warning", func() bool { return get[Overview](n, "/v1/overview").NewEvidence })
 	}
 	// The node's counter stays at 0, as after a restart, so the record alone must show each case, even past the few that are kept.

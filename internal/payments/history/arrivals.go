@@ -21,8 +21,8 @@ type extract struct {
 	listing    api.Listing
 }
 
-func (h *History) extract(stored *chain.Batch) *extract {
-	e := &extract{ids: stored.IDs(h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
+func (w *Writer) extract(stored *chain.Batch) *extract {
+	e := &extract{ids: stored.IDs(w.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
 	for i := range e.ids {
 		entry := stored.Body[i*chain.EntrySize:][:chain.EntrySize]
 		if kindOf(entry) != chain.KindDeposit { // a transfer lasts as long as its lead
@@ -33,7 +33,7 @@ func (h *History) extract(stored *chain.Batch) *extract {
 	if stored.Moves() { // those never expire, but a new fork makes them again before any payment
 		e.maxExpires = stored.Header.Time.Add(chain.MaxExpiry).Seconds()
 	}
-	e.slots = h.index.sort(stored, e.ids)
+	e.slots = w.index.sort(stored, e.ids)
 	return e
 }
 
@@ -91,16 +91,16 @@ func (a *arrivals) take(id chain.Hash) arrival {
 }
 
 // Stored implements replica.Observer.
-func (h *History) Stored(b *chain.Batch) {
+func (w *Writer) Stored(b *chain.Batch) {
 	if b.Len() == 0 {
 		return
 	}
 	id := b.Header.ID()
-	h.uncommitted.put(arrival{id: id, batch: b})
-	h.inbox.post(func() error {
-		if stored := h.uncommitted.get(id).batch; stored != nil && h.line.orphans[id] == nil {
-			e := h.extract(stored)
-			h.uncommitted.change(id, func(held *arrival) { *held = arrival{id: id, extract: e} })
+	w.uncommitted.put(arrival{id: id, batch: b})
+	w.inbox.post(func() error {
+		if stored := w.uncommitted.get(id).batch; stored != nil && w.line.orphans[id] == nil {
+			e := w.extract(stored)
+			w.uncommitted.change(id, func(held *arrival) { *held = arrival{id: id, extract: e} })
 		}
 		return nil
 	})

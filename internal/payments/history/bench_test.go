@@ -94,10 +94,10 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	h := must.Get(history.Open(history.Config{Genesis: genesis, Store: store, IndexDir: folder, Dir: disk.NewMemory()}))
 	base, chainID := genesis.Header(), genesis.ChainID()
 	store.head = base.Tip
-	h.Rebased(base)
+	h.Writer.Rebased(base)
 	drain := func() time.Duration {
 		began := time.Now()
-		if err := h.Drain(); err != nil {
+		if err := h.Writer.Drain(); err != nil {
 			b.Fatal(err)
 		}
 		return time.Since(began)
@@ -122,9 +122,9 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 			must.Get(h.Admit(&p, p.ID(chainID), func() error { return nil }))
 		}
 		making += time.Since(made)
-		h.Stored(&chain.Batch{Header: header, Body: body})
+		h.Writer.Stored(&chain.Batch{Header: header, Body: body})
 		drain()
-		h.Committed(block, []chain.BatchHeader{header})
+		h.Writer.Committed(block, []chain.BatchHeader{header})
 		commits = append(commits, drain())
 		store.head = block.Tip
 	}
@@ -162,8 +162,8 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	}
 	b.ReportMetric(time.Since(asking).Seconds()*1e6/nonces, "by-nonce-µs")
 
-	h.Reset(0, 1, base)
-	h.Committed(chain.Header{Fork: 1, Height: 1, Parent: base.Hash(), Tip: block.Tip}, added)
+	h.Writer.Reset(0, 1, base)
+	h.Writer.Committed(chain.Header{Fork: 1, Height: 1, Parent: base.Hash(), Tip: block.Tip}, added)
 	b.ReportMetric(drain().Seconds()*1e3, "reset-and-carry-ms")
 	if err := h.Close(); err != nil {
 		b.Fatal(err)

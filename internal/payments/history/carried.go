@@ -40,14 +40,14 @@ func (h *History) loadCarried() error {
 }
 
 // keepCarried saves the headers that a newly anchored block adds, if a carry may be among them.
-func (h *History) keepCarried(anchored *chain.Header) error {
-	before := h.line.block(h.line.final)
+func (w *Writer) keepCarried(anchored *chain.Header) error {
+	before := w.line.block(w.line.final)
 	if anchored.Fork == before.fork && (before.header == nil || !before.header.Carrying) {
 		return nil
 	}
 	var headers []chain.BatchHeader
 	for at := anchored.Tip; at.Seq > before.tip.Seq; {
-		header, kept := h.store.BatchHeader(at.ID)
+		header, kept := w.store.BatchHeader(at.ID)
 		if !kept {
 			break
 		}
@@ -56,16 +56,16 @@ func (h *History) keepCarried(anchored *chain.Header) error {
 	if headers == nil {
 		return nil
 	}
-	h.mu.Lock()
+	w.mu.Lock()
 	for _, header := range headers {
-		h.carried[header.ID()] = header
+		w.carried[header.ID()] = header
 	}
-	h.mu.Unlock()
+	w.mu.Unlock()
 	file, err := binary.Append(nil, binary.BigEndian, headers)
 	if err != nil {
 		return err
 	}
-	return disk.UnlessFull(disk.ReplaceTwice(h.dir, fmt.Sprint(carriedPrefix, anchored.Tip.Seq), file))
+	return disk.UnlessFull(disk.ReplaceTwice(w.dir, fmt.Sprint(carriedPrefix, anchored.Tip.Seq), file))
 }
 
 // CarriedHeader returns the header of a batch that was anchored with a carry, even if it has been pruned.

@@ -47,44 +47,44 @@ func MayBeOwed(dir disk.Dir, chainID chain.Hash, store Store, now chain.Time) (m
 }
 
 // loadDiscarded follows the opening of the index.
-func (h *History) loadDiscarded() error {
-	kept, err := readDiscarded(h.dir, h.chainID, h.store)
+func (w *Writer) loadDiscarded() error {
+	kept, err := readDiscarded(w.dir, w.chainID, w.store)
 	for _, header := range kept {
-		if b := h.line.orphans[header.ID()]; b != nil {
+		if b := w.line.orphans[header.ID()]; b != nil {
 			b.discarded = true
 		} else {
-			h.unindexed = append(h.unindexed, header)
+			w.unindexed = append(w.unindexed, header)
 		}
 	}
 	return err
 }
 
 // indexDiscarded indexes the listed batches that the index had lost. It waits for the node to be ready, since the chain must come first.
-func (h *History) indexDiscarded() error {
-	slices.SortFunc(h.unindexed, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
-	for ; len(h.unindexed) > 0; h.unindexed = h.unindexed[1:] {
-		header := &h.unindexed[0]
-		if h.line.holds(header.Ref()) {
+func (w *Writer) indexDiscarded() error {
+	slices.SortFunc(w.unindexed, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
+	for ; len(w.unindexed) > 0; w.unindexed = w.unindexed[1:] {
+		header := &w.unindexed[0]
+		if w.line.holds(header.Ref()) {
 			continue // it was carried meanwhile
 		}
-		b, err := h.record(header)
+		b, err := w.record(header)
 		if err != nil {
 			return err
 		}
-		h.update(func() { h.line.discard(b) })
+		w.update(func() { w.line.discard(b) })
 	}
 	return nil
 }
 
-func (h *History) saveDiscarded() error {
-	if !h.line.discardsUnsaved {
+func (w *Writer) saveDiscarded() error {
+	if !w.line.discardsUnsaved {
 		return nil
 	}
 	var ids []chain.Hash
-	for i := range h.unindexed {
-		ids = append(ids, h.unindexed[i].ID())
+	for i := range w.unindexed {
+		ids = append(ids, w.unindexed[i].ID())
 	}
-	for id, b := range h.line.orphans {
+	for id, b := range w.line.orphans {
 		if b.discarded {
 			ids = append(ids, id)
 		}
@@ -94,16 +94,16 @@ func (h *History) saveDiscarded() error {
 	for _, id := range slices.Compact(ids) {
 		list = append(list, id[:]...)
 	}
-	err := disk.ReplaceTwice(h.dir, discardedName, appendChecked(nil, disk.Label(h.chainID, discardedName), list))
-	h.line.discardsUnsaved = err != nil
+	err := disk.ReplaceTwice(w.dir, discardedName, appendChecked(nil, disk.Label(w.chainID, discardedName), list))
+	w.line.discardsUnsaved = err != nil
 	return disk.UnlessFull(err)
 }
 
 // noteDeletedOrphans needs the lock. The store deletes an orphan only once its payments are settled, so no later block drops any.
-func (h *History) noteDeletedOrphans() {
-	for id, b := range h.line.orphans {
-		if _, kept := h.store.BatchHeader(id); !kept && b.deletedBy == 0 {
-			_, _, final := h.store.Final(chain.Key{})
+func (w *Writer) noteDeletedOrphans() {
+	for id, b := range w.line.orphans {
+		if _, kept := w.store.BatchHeader(id); !kept && b.deletedBy == 0 {
+			_, _, final := w.store.Final(chain.Key{})
 			b.deletedBy = final.Seq
 		}
 	}

@@ -9,9 +9,9 @@ import (
 var errDoubted = fmt.Errorf("%w: a reset will change this answer, once a quorum has saved it", ErrBusy)
 
 // Doubted implements replica.Observer.
-func (h *History) Doubted(checkpoint chain.Header) {
-	h.inbox.post(func() error {
-		h.update(func() { h.line.firstDoubted = checkpoint.Height + 1 })
+func (w *Writer) Doubted(checkpoint chain.Header) {
+	w.inbox.post(func() error {
+		w.update(func() { w.line.firstDoubted = checkpoint.Height + 1 })
 		return nil
 	})
 }

@@ -64,34 +64,42 @@ type Config struct {
 	Layout Layout
 }
 
-// A History is a replica.Observer, and is safe for concurrent use.
+// A History answers clients, and is safe for concurrent use.
 type History struct {
+	Writer    *Writer
+	Incidents *Incidents
+
 	store   Store
 	dir     disk.Dir
 	chainID chain.Hash
 	session uint64
-	// openedAt is the seq up to which the stored ledger was anchored at the start, or after which all is Retained.
-	openedAt uint64
 
 	inbox     inbox
 	pending   pending
 	timings   timings
-	incidents *incidents
 	lastReach atomic.Pointer[reach]
 
-	uncommitted, committed arrivals
+	committed arrivals
 
 	// Only Drain writes what follows, so it reads without the lock.
 	mu     sync.RWMutex
 	line   timeline
 	index  *index
 	events eventLog
-	state  State
-	cuts   uint64
 	// carried has the headers that were anchored with a carry, by ID.
 	carried map[chain.Hash]chain.BatchHeader
 	// firstHiddenRun is the run of the oldest hidden batch, or lastRun.
 	firstHiddenRun uint32
+}
+
+// A Writer is the replica.Observer. It queues what the replica announces, and Drain applies that to the History.
+type Writer struct {
+	*History
+	// openedAt is the seq up to which the stored ledger was anchored at the start, or after which all is Retained.
+	openedAt    uint64
+	uncommitted arrivals
+	state       State
+	cuts        uint64
 	// unindexed are discarded batches that a start has yet to index again.
 	unindexed []chain.BatchHeader
 }
@@ -123,6 +131,7 @@ type Chain struct {
 // Open loads the index. Nothing is known of the chain until the replica announces it.
 func Open(cfg Config) (*History, error) {
 	h := &History{store: cfg.Store, dir: cfg.Dir, chainID: cfg.Genesis.ChainID(), session: cfg.Session, firstHiddenRun: lastRun}
+	h.Writer = &Writer{History: h}
 	if cfg.Now == nil {
 		cfg.Now = func() chain.Time { return 0 }
 	}
@@ -133,7 +142,7 @@ func Open(cfg Config) (*History, error) {
 		cfg.Layout = DefaultLayout
 	}
 	var err error
-	h.incidents, err = openIncidents(cfg.Dir, h.chainID)
+	h.Incidents, err = openIncidents(cfg.Dir, h.chainID)
 	if err != nil {
 		return nil, err
 	}
@@ -155,11 +164,11 @@ func Open(cfg Config) (*History, error) {
 			h.line.orphan(b)
 		}
 	}
-	if err := errors.Join(h.loadDiscarded(), h.loadCarried()); err != nil {
+	if err := errors.Join(h.Writer.loadDiscarded(), h.loadCarried()); err != nil {
 		return nil, errors.Join(err, h.index.close())
 	}
 	_, _, final := cfg.Store.Final(chain.Key{})
-	h.openedAt = final.Seq
+	h.Writer.openedAt = final.Seq
 	h.inbox.summary.Store(&Chain{Changed: make(chan struct{})})
 	return h, nil
 }
@@ -168,32 +177,32 @@ func Open(cfg Config) (*History, error) {
 func (h *History) Chain() Chain { return *h.inbox.summary.Load() }
 
 // Drain applies all that has been announced. Only one goroutine may call it, and an error is fatal.
-func (h *History) Drain() error { return h.drain(context.Background()) }
+func (w *Writer) Drain() error { return w.drain(context.Background()) }
 
-func (h *History) drain(ctx context.Context) error {
-	for _, next := range h.inbox.waiting() {
+func (w *Writer) drain(ctx context.Context) error {
+	for _, next := range w.inbox.waiting() {
 		if ctx.Err() != nil {
 			break
 		}
 		if err := next.apply(); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
-		h.inbox.done()
+		w.inbox.done()
 	}
-	if err := h.sealIfFull(); err != nil {
+	if err := w.sealIfFull(); err != nil {
 		return err
 	}
-	return errors.Join(h.saveDiscarded(), h.incidents.save())
+	return errors.Join(w.saveDiscarded(), w.Incidents.save())
 }
 
 // Run drains whenever something is announced, until ctx ends.
-func (h *History) Run(ctx context.Context) error {
+func (w *Writer) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-h.inbox.wake:
-			if err := h.drain(ctx); err != nil {
+		case <-w.inbox.wake:
+			if err := w.drain(ctx); err != nil {
 				return err
 			}
 		}
@@ -206,54 +215,54 @@ func (h *History) Close() error {
 	if h.index.spoiled.Err() != nil {
 		return errors.Join(h.index.close(), h.index.erase())
 	}
-	return errors.Join(h.seal(), h.index.close())
+	return errors.Join(h.Writer.seal(), h.index.close())
 }
 
 // IndexDamaged is closed once a reader has met damage in the index. Only the next Open can rebuild it.
 func (h *History) IndexDamaged() <-chan struct{} { return h.index.spoiled.Done() }
 
-func (h *History) sealIfFull() error {
-	if !h.index.full() {
+func (w *Writer) sealIfFull() error {
+	if !w.index.full() {
 		return nil
 	}
-	return h.seal()
+	return w.seal()
 }
 
 // seal writes the open run. Readers go on using it meanwhile.
-func (h *History) seal() error {
-	if len(h.index.open()) == 0 {
+func (w *Writer) seal() error {
+	if len(w.index.open()) == 0 {
 		return nil
 	}
-	file, err := h.index.write()
+	file, err := w.index.write()
 	if err != nil { // on a full disk the run stays open, in memory
 		return disk.UnlessFull(fmt.Errorf("write the receipt index: %w", err))
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.index.startRun(file)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.index.startRun(file)
 	return nil
 }
 
 // update makes a change, and only then wakes those who wait for one.
-func (h *History) update(change func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+func (w *Writer) update(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	change()
-	h.firstHiddenRun = lastRun // every change that follows a hidden batch announces it
-	head, final := h.line.head(), h.line.block(h.line.final)
-	h.inbox.tell(func() {
-		h.inbox.applied = Chain{
-			State: h.state, Cuts: h.cuts, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
-			FirstHeight: h.line.start() + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
+	w.firstHiddenRun = lastRun // every change that follows a hidden batch announces it
+	head, final := w.line.head(), w.line.block(w.line.final)
+	w.inbox.tell(func() {
+		w.inbox.applied = Chain{
+			State: w.state, Cuts: w.cuts, Fork: w.line.fork, Height: w.line.height(), FinalHeight: w.line.final,
+			FirstHeight: w.line.start() + 1, Unanchored: head.payments - final.payments, Orphaned: w.line.orphanPayments,
 			Tip: head.tip, Time: head.time, finalSeq: final.tip.Seq,
 		}
 	})
 }
 
 // FirstNeeded returns the oldest batch that a waiting announcement may need, which must not be pruned yet.
-func (h *History) FirstNeeded() uint64 {
-	if len(h.inbox.waiting()) == 0 {
+func (w *Writer) FirstNeeded() uint64 {
+	if len(w.inbox.waiting()) == 0 {
 		return math.MaxUint64
 	}
-	return h.Chain().finalSeq + 1
+	return w.Chain().finalSeq + 1
 }

@@ -129,8 +129,8 @@ func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
 	ids := payMany(c, 6)
 	c.Reset()
 	c.Carry(6)
-	c.History.Equivocated(chain.Equivocation{Validator: chain.Key{1}, Second: chain.Vote{Signature: chain.Signature{2}}})
-	if err := c.History.Drain(); err != nil {
+	c.History.Writer.Equivocated(chain.Equivocation{Validator: chain.Key{1}, Second: chain.Vote{Signature: chain.Signature{2}}})
+	if err := c.History.Writer.Drain(); err != nil {
 		t.Fatal(err)
 	}
 	return c, ids
@@ -138,12 +138,12 @@ func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
 
 func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
-	resets, evidence := c.History.Resets(), c.History.Evidence()
+	resets, evidence := c.History.Incidents.Resets(), c.History.Incidents.Evidence()
 	c.IndexDir, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
 	c.Restart()
 	wantAll(t, c.History, ids, chain.StatusCommitted)
-	if len(resets) != 1 || len(evidence) != 1 || !reflect.DeepEqual(c.History.Resets(), resets) || !reflect.DeepEqual(c.History.Evidence(), evidence) {
-		t.Errorf("got %+v and %+v", c.History.Resets(), c.History.Evidence())
+	if len(resets) != 1 || len(evidence) != 1 || !reflect.DeepEqual(c.History.Incidents.Resets(), resets) || !reflect.DeepEqual(c.History.Incidents.Evidence(), evidence) {
+		t.Errorf("got %+v and %+v", c.History.Incidents.Resets(), c.History.Incidents.Evidence())
 	}
 	ids = append(ids, payMany(c, 9)...)
 	must.Pass(t, c.History.Close())
@@ -225,16 +225,16 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 	c, _ := goldenChain(t)
 	for height := range chain.Height(10) {
 		for _, validator := range []chain.Key{{2}, {3}, {3}} {
-			c.History.Equivocated(chain.Equivocation{Validator: validator, First: chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height}}}})
+			c.History.Writer.Equivocated(chain.Equivocation{Validator: validator, First: chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height}}}})
 		}
 	}
-	c.History.Reset(0, 1, c.Head()) // announced again
-	if err := c.History.Drain(); err != nil {
+	c.History.Writer.Reset(0, 1, c.Head()) // announced again
+	if err := c.History.Writer.Drain(); err != nil {
 		t.Fatal(err)
 	}
 	c.Restart()
-	if got := c.History.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Evidence()) != 1+2*history.MaxEvidenceEach {
-		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
+	if got := c.History.Incidents.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Incidents.Evidence()) != 1+2*history.MaxEvidenceEach {
+		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Incidents.Evidence()))
 	}
 	open := func(dir disk.Dir) (*history.History, error) {
 		return history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: dir})
@@ -243,7 +243,7 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 		t.Errorf("a later version gave %v", err)
 	}
 	cut := withIncidents([]byte(`{"vers`))
-	if damage := must.Get(open(cut)).Damage(); damage == nil || string(must.Get(disk.ReadAll(cut, "incidents.damaged"))) != `{"vers` {
+	if damage := must.Get(open(cut)).Incidents.Damage(); damage == nil || string(must.Get(disk.ReadAll(cut, "incidents.damaged"))) != `{"vers` {
 		t.Errorf("a damaged file gave %v, and must be kept", damage)
 	}
 }
@@ -254,7 +254,7 @@ func TestAFullRecordOfEvidenceMakesRoomForANewCase(t *testing.T) {
 	accuse := func(validator int, height chain.Height) chain.Equivocation {
 		e := chain.Equivocation{Validator: chain.Key{byte(validator), byte(validator >> 8)}}
 		e.First.Height = height
-		c.History.Equivocated(e)
+		c.History.Writer.Equivocated(e)
 		return e
 	}
 	lone := accuse(0, 1)
@@ -262,9 +262,9 @@ func TestAFullRecordOfEvidenceMakesRoomForANewCase(t *testing.T) {
 		accuse(1+i/history.MaxEvidenceEach, chain.Height(i))
 	}
 	newcomer, again := accuse(9999, 1), accuse(2, 9999)
-	must.Pass(t, c.History.Drain())
+	must.Pass(t, c.History.Writer.Drain())
 	c.Restart()
-	kept := c.History.Evidence()
+	kept := c.History.Incidents.Evidence()
 	if len(kept) != history.MaxEvidence || kept[0] != lone || !slices.Equal(kept[len(kept)-2:], []chain.Equivocation{newcomer, again}) {
 		t.Errorf("of %d cases, the first is against %s and the last against %s", len(kept), kept[0].Validator, kept[len(kept)-1].Validator)
 	}
@@ -278,9 +278,9 @@ func TestNoFlippedBitInTheIncidentsIsBelieved(t *testing.T) {
 		spoiled[bit/8] ^= 1 << (bit % 8)
 		h, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: withIncidents(spoiled), Layout: history.TinyLayout})
 		isWhole := func(h *history.History) bool {
-			return reflect.DeepEqual(h.Resets(), c.History.Resets()) && reflect.DeepEqual(h.Evidence(), c.History.Evidence())
+			return reflect.DeepEqual(h.Incidents.Resets(), c.History.Incidents.Resets()) && reflect.DeepEqual(h.Incidents.Evidence(), c.History.Incidents.Evidence())
 		}
-		if err == nil && !isWhole(h) && (h.Damage() == nil || len(h.Resets())+len(h.Evidence()) > 0) {
+		if err == nil && !isWhole(h) && (h.Incidents.Damage() == nil || len(h.Incidents.Resets())+len(h.Incidents.Evidence()) > 0) {
 			t.Fatalf("it believed %s", spoiled)
 		}
 		dir := withIncidents(spoiled)
@@ -303,7 +303,7 @@ func TestANodeThatMissedAResetLearnsItsSizeFromTheCarry(t *testing.T) {
 	payMany(c, 1)
 	c.Restart()
 	want := api.Reset{Fork: 1, FirstDiscarded: 1, LastDiscarded: 5, Payments: 15}
-	if got := c.History.Resets(); len(got) != 1 || got[0].Reset != want || !got[0].Partial {
+	if got := c.History.Incidents.Resets(); len(got) != 1 || got[0].Reset != want || !got[0].Partial {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -341,9 +341,9 @@ func TestAStreamThatMissedEventsIsToldSo(t *testing.T) {
 	}
 	for block := c.Head(); block.Height < history.MaxEvents+2; {
 		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: block.Tip}
-		c.History.Committed(block, nil)
+		c.History.Writer.Committed(block, nil)
 	}
-	if err := c.History.Drain(); err != nil {
+	if err := c.History.Writer.Drain(); err != nil {
 		t.Fatal(err)
 	}
 	_, resumeErr := c.History.Follow(first, nil)
@@ -383,7 +383,7 @@ func TestClientsBesideRun(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if err := c.History.Run(ctx); err != nil {
+		if err := c.History.Writer.Run(ctx); err != nil {
 			t.Error(err)
 		}
 	})
@@ -396,8 +396,8 @@ func TestClientsBesideRun(t *testing.T) {
 				_, _ = c.History.Admit(&p, p.ID(c.ChainID), func() error { return nil })
 			})
 		}
-		c.History.Committed(parent, c.Batches(c.Blocks[height-1].Header.Tip, parent.Tip))
-		c.History.Committed(block, c.Batches(parent.Tip, block.Tip))
+		c.History.Writer.Committed(parent, c.Batches(c.Blocks[height-1].Header.Tip, parent.Tip))
+		c.History.Writer.Committed(block, c.Batches(parent.Tip, block.Tip))
 		for seen := 0; seen < 2; {
 			changed := c.History.Chain().Changed
 			events := drain(t, f)

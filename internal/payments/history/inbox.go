@@ -99,8 +99,8 @@ func (in *inbox) publish() {
 
 // SetState passes on the replica's state, from its loop. It takes effect only after all that was announced
 // before it, so no answer comes from a stale index. But a node that is not ready, or is cut off, is so at once.
-func (h *History) SetState(state State) {
-	in := &h.inbox
+func (w *Writer) SetState(state State) {
+	in := &w.inbox
 	if in.state == state {
 		return
 	}
@@ -108,15 +108,15 @@ func (h *History) SetState(state State) {
 	in.tell(func() { in.states = append(in.states, state) })
 	in.post(func() error {
 		if state.Ready {
-			if err := h.indexDiscarded(); err != nil {
+			if err := w.indexDiscarded(); err != nil {
 				return err
 			}
 		}
-		h.update(func() {
-			if state.CutOff && !h.state.CutOff {
-				h.cuts++
+		w.update(func() {
+			if state.CutOff && !w.state.CutOff {
+				w.cuts++
 			}
-			h.state = state
+			w.state = state
 		})
 		in.tell(func() { in.states = in.states[1:] })
 		return nil
@@ -125,8 +125,8 @@ func (h *History) SetState(state State) {
 
 // CheckPace makes the node unready while an announcement is overdue. The loop calls it after each pass, with how long
 // a follower may now go without new blocks. It returns that span, cut short at when the next announcement falls due.
-func (h *History) CheckPace(currentFor time.Duration) time.Duration {
-	in, now := &h.inbox, h.inbox.now()
+func (w *Writer) CheckPace(currentFor time.Duration) time.Duration {
+	in, now := &w.inbox, w.inbox.now()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.currentUntil = now.Add(currentFor)

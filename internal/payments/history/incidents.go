@@ -42,8 +42,8 @@ type incidentList struct {
 	Displaced int `json:"displaced,omitempty"`
 }
 
-// incidents are the rare events that operators look back on.
-type incidents struct {
+// Incidents are the rare events that operators look back on.
+type Incidents struct {
 	dir     disk.Dir
 	label   uint32
 	mu      sync.Mutex
@@ -52,11 +52,11 @@ type incidents struct {
 	damage  error
 }
 
-func openIncidents(dir disk.Dir, chainID chain.Hash) (*incidents, error) {
-	in := &incidents{dir: dir, label: disk.Label(chainID, incidentsName)}
+func openIncidents(dir disk.Dir, chainID chain.Hash) (*Incidents, error) {
+	in := &Incidents{dir: dir, label: disk.Label(chainID, incidentsName)}
 	var later error
 	data, damage, err := disk.ReadEither(dir, incidentsName, func(data []byte) error {
-		err := (&incidents{label: in.label}).decode(data)
+		err := (&Incidents{label: in.label}).decode(data)
 		if errors.Is(err, errLaterVersion) {
 			later = err
 		}
@@ -80,9 +80,9 @@ func openIncidents(dir disk.Dir, chainID chain.Hash) (*incidents, error) {
 var errLaterVersion = errors.New("it is a later release's")
 
 // Damage returns what Open met in the record of resets and evidence, for the operator's log.
-func (h *History) Damage() error { return h.incidents.damage }
+func (in *Incidents) Damage() error { return in.damage }
 
-func (in *incidents) decode(data []byte) error {
+func (in *Incidents) decode(data []byte) error {
 	var file incidentsFile
 	switch err := json.Unmarshal(data, &file); {
 	case err != nil:
@@ -102,7 +102,7 @@ func (in *incidents) decode(data []byte) error {
 
 // noteCarry completes the last reset's figures. All that a fork carries was rolled back,
 // whether or not this node had seen it, and each such batch had a block of its own.
-func (in *incidents) noteCarry(fork chain.Fork, line *timeline) {
+func (in *Incidents) noteCarry(fork chain.Fork, line *timeline) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	last := len(in.list.Resets) - 1
@@ -117,7 +117,7 @@ func (in *incidents) noteCarry(fork chain.Fork, line *timeline) {
 	}
 }
 
-func (in *incidents) addReset(reset api.PastReset) {
+func (in *Incidents) addReset(reset api.PastReset) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	resets := in.list.Resets
@@ -127,7 +127,7 @@ func (in *incidents) addReset(reset api.PastReset) {
 	in.list.Resets, in.unsaved = append(resets[max(0, len(resets)+1-MaxResets):], reset), true
 }
 
-func (in *incidents) addEvidence(evidence chain.Equivocation) (added bool) {
+func (in *Incidents) addEvidence(evidence chain.Equivocation) (added bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	kept, against := in.list.Evidence, map[chain.Key]int{}
@@ -149,7 +149,7 @@ func (in *incidents) addEvidence(evidence chain.Equivocation) (added bool) {
 	return true
 }
 
-func (in *incidents) save() error {
+func (in *Incidents) save() error {
 	in.mu.Lock()
 	list, unsaved := in.list, in.unsaved
 	in.unsaved = false
@@ -169,22 +169,22 @@ func (in *incidents) save() error {
 }
 
 // Resets returns the resets that this node went through, oldest first.
-func (h *History) Resets() []api.PastReset {
-	h.incidents.mu.Lock()
-	defer h.incidents.mu.Unlock()
-	return append([]api.PastReset{}, h.incidents.list.Resets...)
+func (in *Incidents) Resets() []api.PastReset {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return append([]api.PastReset{}, in.list.Resets...)
 }
 
 // Evidence returns the cases of double-signing that this node keeps, oldest first.
-func (h *History) Evidence() []chain.Equivocation {
-	h.incidents.mu.Lock()
-	defer h.incidents.mu.Unlock()
-	return append([]chain.Equivocation{}, h.incidents.list.Evidence...)
+func (in *Incidents) Evidence() []chain.Equivocation {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return append([]chain.Equivocation{}, in.list.Evidence...)
 }
 
 // Cases counts all the double-signing that this node has seen, whether or not it still keeps the evidence.
-func (h *History) Cases() int {
-	h.incidents.mu.Lock()
-	defer h.incidents.mu.Unlock()
-	return len(h.incidents.list.Evidence) + h.incidents.list.Displaced
+func (in *Incidents) Cases() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.list.Evidence) + in.list.Displaced
 }

@@ -54,8 +54,8 @@ func TestARunOfAnotherNodeIsNotUsed(t *testing.T) {
 func TestAnotherChainsIncidentsAreRefused(t *testing.T) {
 	c, _ := goldenChain(t)
 	h := must.Get(history.Open(history.Config{Genesis: &chain.Genesis{Name: "other"}, Store: c.Store, IndexDir: disk.NewMemory(), Dir: c.Dir}))
-	if !errors.Is(h.Damage(), history.ErrDamaged) || len(h.Resets()) > 0 {
-		t.Errorf("got %v, and the resets %v", h.Damage(), h.Resets())
+	if !errors.Is(h.Incidents.Damage(), history.ErrDamaged) || len(h.Incidents.Resets()) > 0 {
+		t.Errorf("got %v, and the resets %v", h.Incidents.Damage(), h.Incidents.Resets())
 	}
 }
 

@@ -11,31 +11,31 @@ import (
 )
 
 // Rebased implements replica.Observer.
-func (h *History) Rebased(base chain.Header) {
-	tip, _ := h.store.BatchHeader(base.Tip.ID)
-	h.inbox.post(func() error {
-		h.update(func() {
-			h.line.discardAbove(max(base.Height, h.line.base))
-			h.line.final = min(h.line.final, h.line.height())
-			h.line.startAt(&base, tip.Time)
-			h.events.breakOff()
+func (w *Writer) Rebased(base chain.Header) {
+	tip, _ := w.store.BatchHeader(base.Tip.ID)
+	w.inbox.post(func() error {
+		w.update(func() {
+			w.line.discardAbove(max(base.Height, w.line.base))
+			w.line.final = min(w.line.final, w.line.height())
+			w.line.startAt(&base, tip.Time)
+			w.events.breakOff()
 		})
-		return h.dropRuns()
+		return w.dropRuns()
 	})
 }
 
 // Kept implements replica.Observer.
-func (h *History) Kept(header chain.Header, added []chain.BatchHeader) {
+func (w *Writer) Kept(header chain.Header, added []chain.BatchHeader) {
 	added = slices.Clone(added)
-	h.inbox.post(func() error {
+	w.inbox.post(func() error {
 		for i := range added {
-			b, err := h.record(&added[i])
+			b, err := w.record(&added[i])
 			if err != nil {
 				return err
 			}
-			h.update(func() {
-				h.line.place(b, &header)
-				h.line.earlier = append(h.line.earlier, b)
+			w.update(func() {
+				w.line.place(b, &header)
+				w.line.earlier = append(w.line.earlier, b)
 			})
 		}
 		return nil
@@ -43,34 +43,34 @@ func (h *History) Kept(header chain.Header, added []chain.BatchHeader) {
 }
 
 // Pruned implements replica.Observer.
-func (h *History) Pruned(through chain.Header) {
-	h.inbox.post(func() error {
-		if through.Height <= h.line.base {
+func (w *Writer) Pruned(through chain.Header) {
+	w.inbox.post(func() error {
+		if through.Height <= w.line.base {
 			return nil
 		}
-		if err := h.checkAnnounced("pruned", &through); err != nil {
+		if err := w.checkAnnounced("pruned", &through); err != nil {
 			return err
 		}
-		h.update(func() {
-			h.line.startAt(&through, 0)
-			h.line.forgetEarlier()
+		w.update(func() {
+			w.line.startAt(&through, 0)
+			w.line.forgetEarlier()
 		})
-		return h.dropRuns()
+		return w.dropRuns()
 	})
 }
 
-func (h *History) dropRuns() error {
-	h.mu.Lock()
-	dropped := h.index.dropGone()
-	emptied := h.index.emptyGone()
-	h.mu.Unlock()
+func (w *Writer) dropRuns() error {
+	w.mu.Lock()
+	dropped := w.index.dropGone()
+	emptied := w.index.emptyGone()
+	w.mu.Unlock()
 	for _, file := range emptied {
 		if err := file.Truncate(int64(file.bounds[0])); err != nil {
 			return err
 		}
 	}
 	for _, file := range dropped {
-		if err := errors.Join(file.Close(), h.index.dir.Remove(file.name)); err != nil {
+		if err := errors.Join(file.Close(), w.index.dir.Remove(file.name)); err != nil {
 			return err
 		}
 	}
@@ -78,43 +78,43 @@ func (h *History) dropRuns() error {
 }
 
 // Committed implements replica.Observer.
-func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
+func (w *Writer) Committed(header chain.Header, added []chain.BatchHeader) {
 	added = slices.Clone(added)
-	h.inbox.post(func() error {
-		parent := h.line.head()
+	w.inbox.post(func() error {
+		parent := w.line.head()
 		if header.Parent != parent.hash || header.Tip.Seq != parent.tip.Seq+uint64(len(added)) {
 			return fmt.Errorf("block %d of fork %d with %d batches does not extend the announced block %d",
-				header.Height, header.Fork, len(added), h.line.height())
+				header.Height, header.Fork, len(added), w.line.height())
 		}
-		batches, replaced, err := h.recordInOrder(added)
+		batches, replaced, err := w.recordInOrder(added)
 		if err != nil {
 			return err
 		}
-		h.timings.commit(&header, batches, h.inbox.now())
-		h.update(func() {
+		w.timings.commit(&header, batches, w.inbox.now())
+		w.update(func() {
 			for _, b := range replaced {
 				b.gone = true
 			}
-			h.line.extend(&header, batches)
+			w.line.extend(&header, batches)
 			if header.Carrying {
-				h.incidents.noteCarry(header.Fork, &h.line)
+				w.Incidents.noteCarry(header.Fork, &w.line)
 			}
-			h.events.add(event{name: api.EventBlock, data: h.line.describe(header.Height), batches: batches})
+			w.events.add(event{name: api.EventBlock, data: w.line.describe(header.Height), batches: batches})
 		})
 		return nil
 	})
 }
 
 // Orphaned implements replica.Observer.
-func (h *History) Orphaned(headers []chain.BatchHeader) {
+func (w *Writer) Orphaned(headers []chain.BatchHeader) {
 	headers = slices.Clone(headers)
-	h.inbox.post(func() error {
-		for _, header := range h.withAncestors(headers) {
-			b, err := h.record(&header)
+	w.inbox.post(func() error {
+		for _, header := range w.withAncestors(headers) {
+			b, err := w.record(&header)
 			if err != nil {
 				return err
 			}
-			h.update(func() { h.line.discard(b) })
+			w.update(func() { w.line.discard(b) })
 		}
 		return nil
 	})
@@ -123,12 +123,12 @@ func (h *History) Orphaned(headers []chain.BatchHeader) {
 // withAncestors returns the batches off the chain that lead to these, parents
 // first. The index must get a chain in order, and after a restart an orphan's
 // ancestors may be in blocks that are not yet announced again.
-func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchHeader) {
+func (w *Writer) withAncestors(headers []chain.BatchHeader) (all []chain.BatchHeader) {
 	seen := map[chain.Hash]bool{}
 	for _, header := range headers {
-		for kept := true; kept && header.Seq > h.line.baseSeq(); header, kept = h.store.BatchHeader(header.Parent) {
+		for kept := true; kept && header.Seq > w.line.baseSeq(); header, kept = w.store.BatchHeader(header.Parent) {
 			ref := header.Ref()
-			if seen[ref.ID] || h.line.holds(ref) {
+			if seen[ref.ID] || w.line.holds(ref) {
 				break
 			}
 			seen[ref.ID], all = true, append(all, header)
@@ -140,24 +140,24 @@ func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchH
 
 // record returns a batch's record, and indexes it if it is new. A new one stays
 // hidden until it is put on the chain or among the orphans.
-func (h *History) record(header *chain.BatchHeader) (*batch, error) {
+func (w *Writer) record(header *chain.BatchHeader) (*batch, error) {
 	id := header.ID()
-	arrived := h.uncommitted.take(id)
-	if orphan := h.line.orphans[id]; orphan != nil {
+	arrived := w.uncommitted.take(id)
+	if orphan := w.line.orphans[id]; orphan != nil {
 		return orphan, nil
 	}
-	return h.indexAnew(header, arrived)
+	return w.indexAnew(header, arrived)
 }
 
-func (h *History) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batch, err error) {
+func (w *Writer) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batch, err error) {
 	b = newBatch(header)
 	if b.count == 0 {
 		return b, nil
 	}
 	if arrived.extract == nil && arrived.batch == nil {
-		arrived.batch, err = h.store.Batch(b.ID)
+		arrived.batch, err = w.store.Batch(b.ID)
 		if err != nil {
-			if _, kept := h.store.BatchHeader(b.ID); kept {
+			if _, kept := w.store.BatchHeader(b.ID); kept {
 				return nil, err
 			}
 			b.gone = true // pruned while its announcement waited here
@@ -166,87 +166,87 @@ func (h *History) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batc
 	}
 	e := arrived.extract
 	if e == nil {
-		e = h.extract(arrived.batch)
+		e = w.extract(arrived.batch)
 	}
 	b.maxExpires = e.maxExpires
-	h.committed.put(arrival{id: b.ID, extract: &extract{listing: e.listing}})
-	if err := h.sealIfFull(); err != nil {
+	w.committed.put(arrival{id: b.ID, extract: &extract{listing: e.listing}})
+	if err := w.sealIfFull(); err != nil {
 		return nil, err
 	}
-	h.mu.Lock()
-	h.index.add(b, e.slots)
-	b.hidden, h.firstHiddenRun = true, min(h.firstHiddenRun, b.run)
-	h.mu.Unlock()
-	taken := h.pending.remove(e.ids) // readers need not wait, since a hidden batch's payments are pending too
+	w.mu.Lock()
+	w.index.add(b, e.slots)
+	b.hidden, w.firstHiddenRun = true, min(w.firstHiddenRun, b.run)
+	w.mu.Unlock()
+	taken := w.pending.remove(e.ids) // readers need not wait, since a hidden batch's payments are pending too
 	// A node that catches up announces old blocks.
-	if h.state.Ready {
-		h.timings.add(b.ID, taken)
+	if w.state.Ready {
+		w.timings.add(b.ID, taken)
 	}
 	return b, nil
 }
 
 // Finalized implements replica.Observer.
-func (h *History) Finalized(header chain.Header) {
-	h.inbox.post(func() error {
-		if header.Height <= h.line.final {
+func (w *Writer) Finalized(header chain.Header) {
+	w.inbox.post(func() error {
+		if header.Height <= w.line.final {
 			return nil
 		}
-		if err := h.checkAnnounced("finalized", &header); err != nil {
+		if err := w.checkAnnounced("finalized", &header); err != nil {
 			return err
 		}
-		if err := h.keepCarried(&header); err != nil {
+		if err := w.keepCarried(&header); err != nil {
 			return err
 		}
-		closed := h.closePending(h.line.block(header.Height))
-		h.timings.finalize(h.line.added(h.line.final, header.Height), h.inbox.now())
-		h.update(func() {
-			h.events.add(event{
+		closed := w.closePending(w.line.block(header.Height))
+		w.timings.finalize(w.line.added(w.line.final, header.Height), w.inbox.now())
+		w.update(func() {
+			w.events.add(event{
 				name: api.EventFinal, data: api.Final{Fork: header.Fork, Height: header.Height, Hash: header.Hash()},
-				batches: slices.Clone(h.line.added(h.line.final, header.Height)), closed: closed,
+				batches: slices.Clone(w.line.added(w.line.final, header.Height)), closed: closed,
 			})
-			h.line.finalize(header.Height)
-			h.noteDeletedOrphans()
+			w.line.finalize(header.Height)
+			w.noteDeletedOrphans()
 		})
 		// Once orphans are settled the replica stops listing them, so only the index can remember them.
-		if slices.ContainsFunc(h.index.open(), func(b *batch) bool { return b.height == 0 && !b.gone && b.Seq <= header.Tip.Seq }) {
-			return h.seal()
+		if slices.ContainsFunc(w.index.open(), func(b *batch) bool { return b.height == 0 && !b.gone && b.Seq <= header.Tip.Seq }) {
+			return w.seal()
 		}
 		return nil
 	})
 }
 
 // Reset implements replica.Observer.
-func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
-	at := h.inbox.now()
-	h.inbox.post(func() error {
-		if checkpoint.Height < h.line.final {
-			return fmt.Errorf("reset to block %d would discard the anchored block %d", checkpoint.Height, h.line.final)
+func (w *Writer) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
+	at := w.inbox.now()
+	w.inbox.post(func() error {
+		if checkpoint.Height < w.line.final {
+			return fmt.Errorf("reset to block %d would discard the anchored block %d", checkpoint.Height, w.line.final)
 		}
 		reset := api.Reset{OldFork: oldFork, Fork: fork,
-			FirstDiscarded: checkpoint.Height + 1, LastDiscarded: max(checkpoint.Height, h.line.height())}
-		h.update(func() {
-			discarded := h.line.discardAbove(checkpoint.Height)
+			FirstDiscarded: checkpoint.Height + 1, LastDiscarded: max(checkpoint.Height, w.line.height())}
+		w.update(func() {
+			discarded := w.line.discardAbove(checkpoint.Height)
 			for _, b := range discarded {
 				reset.Payments += uint64(b.count)
-				b.rules.Store(new(h.store.RulesOf(b.BatchRef)))
+				b.rules.Store(new(w.store.RulesOf(b.BatchRef)))
 			}
-			h.line.fork, h.line.firstDoubted = max(h.line.fork, fork), 0
-			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.state.Ready})
-			h.events.add(event{name: api.EventReset, data: reset, batches: discarded})
+			w.line.fork, w.line.firstDoubted = max(w.line.fork, fork), 0
+			w.Incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !w.state.Ready})
+			w.events.add(event{name: api.EventReset, data: reset, batches: discarded})
 		})
 		return nil
 	})
 }
 
 // Equivocated implements replica.Observer.
-func (h *History) Equivocated(evidence chain.Equivocation) {
-	if h.incidents.addEvidence(evidence) {
-		h.inbox.post(func() error { return nil }) // Drain saves it
+func (w *Writer) Equivocated(evidence chain.Equivocation) {
+	if w.Incidents.addEvidence(evidence) {
+		w.inbox.post(func() error { return nil }) // Drain saves it
 	}
 }
 
-func (h *History) checkAnnounced(verb string, header *chain.Header) error {
-	if h.line.block(header.Height).hash != header.Hash() {
+func (w *Writer) checkAnnounced(verb string, header *chain.Header) error {
+	if w.line.block(header.Height).hash != header.Hash() {
 		return fmt.Errorf("block %d of fork %d is %s but was not announced", header.Height, header.Fork, verb)
 	}
 	return nil

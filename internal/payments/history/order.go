@@ -25,33 +25,33 @@ func lastIndexed(batches []*batch) *batch {
 }
 
 // Retained implements replica.Observer.
-func (h *History) Retained(afterSeq uint64) {
-	h.inbox.post(func() error {
-		h.openedAt = min(h.openedAt, afterSeq)
+func (w *Writer) Retained(afterSeq uint64) {
+	w.inbox.post(func() error {
+		w.openedAt = min(w.openedAt, afterSeq)
 		return nil
 	})
 }
 
 // recordInOrder returns the records of a block's batches, and the orphans' records that these replace.
-func (h *History) recordInOrder(added []chain.BatchHeader) (batches, replaced []*batch, err error) {
+func (w *Writer) recordInOrder(added []chain.BatchHeader) (batches, replaced []*batch, err error) {
 	var previous *batch
 	if slices.ContainsFunc(added, func(header chain.BatchHeader) bool { return header.Count > 0 }) {
-		previous = lastIndexed(h.line.batches)
+		previous = lastIndexed(w.line.batches)
 	}
 	for i := range added {
-		b, err := h.record(&added[i])
+		b, err := w.record(&added[i])
 		if err != nil {
 			return nil, nil, err
 		}
 		switch {
 		case !b.indexed() || previous == nil || previous.indexedBefore(b):
-		case previous.height > h.line.final && previous.Seq <= h.openedAt:
+		case previous.height > w.line.final && previous.Seq <= w.openedAt:
 			// A start has found batches on disk from before the history that the node last had.
 			// Indexing all that follows them again would take too long, so history starts where it did.
-			h.update(func() { h.line.startAt(h.line.block(previous.height).header, 0) })
+			w.update(func() { w.line.startAt(w.line.block(previous.height).header, 0) })
 		default: // an orphan that came before its parent
 			replaced = append(replaced, b)
-			if b, err = h.indexAnew(&added[i], arrival{}); err != nil {
+			if b, err = w.indexAnew(&added[i], arrival{}); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -178,8 +178,8 @@ func (t *pending) closedFor(who Party, r closedRange) (ids []chain.Hash) {
 
 // closePending marks the payments that a newly anchored block rules out, and
 // forgets the oldest such. Why each was ruled out is worked out when it is asked for.
-func (h *History) closePending(final block) closedRange {
-	t, ruledOut := &h.pending, h.ruledOutBy(final)
+func (w *Writer) closePending(final block) closedRange {
+	t, ruledOut := &w.pending, w.ruledOutBy(final)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	before, extraBefore := len(t.closed), t.closedExtra
@@ -198,14 +198,14 @@ func (h *History) closePending(final block) closedRange {
 }
 
 // ruledOutBy returns the held payments that an anchored block lets enter no more.
-func (h *History) ruledOutBy(final block) (ids []chain.Hash) {
-	if !h.ledgerIsAt(final) {
+func (w *Writer) ruledOutBy(final block) (ids []chain.Hash) {
+	if !w.ledgerIsAt(final) {
 		return nil // it is already at a later block, whose turn will come
 	}
 	var mu sync.Mutex
-	all := h.pending.all()
+	all := w.pending.all()
 	cores.Split(len(all), func(from, to int) {
-		found := h.ruledOutAmong(all[from:to], final)
+		found := w.ruledOutAmong(all[from:to], final)
 		mu.Lock()
 		defer mu.Unlock()
 		ids = append(ids, found...)
@@ -213,20 +213,20 @@ func (h *History) ruledOutBy(final block) (ids []chain.Hash) {
 	return ids
 }
 
-func (h *History) ledgerIsAt(final block) bool {
-	_, _, at := h.store.Final(chain.Key{})
+func (w *Writer) ledgerIsAt(final block) bool {
+	_, _, at := w.store.Final(chain.Key{})
 	return at == final.tip
 }
 
-func (h *History) ruledOutAmong(all []*held, final block) (ids []chain.Hash) {
+func (w *Writer) ruledOutAmong(all []*held, final block) (ids []chain.Hash) {
 	var payments []chain.Payment
 	for some := range slices.Chunk(all, pendingAtOnce) {
 		payments = payments[:0]
 		for _, p := range some {
 			payments = append(payments, p.payment())
 		}
-		standings := h.store.FinalStandings(len(some), func(i int) *chain.Payment { return &payments[i] })
-		if !h.ledgerIsAt(final) {
+		standings := w.store.FinalStandings(len(some), func(i int) *chain.Payment { return &payments[i] })
+		if !w.ledgerIsAt(final) {
 			break
 		}
 		for i, p := range some {

@@ -52,8 +52,8 @@ func TestARivalThatComesBetweenTheLedgerAndTheAnnouncementIsDropped(t *testing.T
 	if err != nil || got.Status != chain.StatusPending {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	c.History.Finalized(c.Head())
-	must.Pass(t, c.History.Drain())
+	c.History.Writer.Finalized(c.Head())
+	must.Pass(t, c.History.Writer.Drain())
 	wantAll(t, c.History, []chain.Hash{got.ID}, chain.StatusDropped)
 }
 
@@ -78,7 +78,7 @@ func TestPaymentsStayPendingWhileTheirBlockIsIndexed(t *testing.T) {
 	payMany(c, 5)
 	c.Reset()
 	c.Silent = false
-	c.History.Committed(c.Head(), nil)
+	c.History.Writer.Committed(c.Head(), nil)
 	c.Carry(5) // one block, of batches that this node never saw commit
 	wantAll(t, c.History, ids, chain.StatusCommitted)
 }

@@ -43,7 +43,7 @@ func TestAStreamTellsOfADropInAnOrphanThatIsAnnouncedLate(t *testing.T) {
 	c.Reset()
 	anchorLater(c, time.Second)
 	receiptsSoFar(stream)
-	c.History.Orphaned([]chain.BatchHeader{orphan.Header})
+	c.History.Writer.Orphaned([]chain.BatchHeader{orphan.Header})
 	anchorLater(c, time.Hour)
 	if got := receiptsSoFar(stream); len(got) != 1 || got[0].Status != chain.StatusDropped {
 		t.Errorf("got %+v", got)

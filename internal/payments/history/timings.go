@@ -50,8 +50,8 @@ type timings struct {
 }
 
 // Decided implements replica.Observer.
-func (h *History) Decided(block chain.Header, round chain.Round, proposer chain.Key) {
-	t := &h.timings
+func (w *Writer) Decided(block chain.Header, round chain.Round, proposer chain.Key) {
+	t := &w.timings
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.decisions[block.Height%decisionsKept] = decision{block.Hash(), round, proposer}

@@ -217,12 +217,12 @@ func TestAStreamMissesNoDropOrIsToldSo(t *testing.T) {
 
 func TestAFallOfReadinessDoesNotWaitItsTurn(t *testing.T) {
 	h := historytest.New(1, start).History
-	h.SetState(history.State{})
-	h.SetState(history.State{Ready: true})
+	h.Writer.SetState(history.State{})
+	h.Writer.SetState(history.State{Ready: true})
 	if h.Chain().Ready {
 		t.Error("it is ready before it has caught up with what came after the pause")
 	}
-	if must.Pass(t, h.Drain()); !h.Chain().Ready {
+	if must.Pass(t, h.Writer.Drain()); !h.Chain().Ready {
 		t.Error("it is not ready again")
 	}
 }

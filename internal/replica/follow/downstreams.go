@@ -130,7 +130,7 @@ func (t *Tree) aheadOf(d *downstream) (ahead int) {
 
 func (t *Tree) answer(d *downstream, room wire.Room) {
 	v := &t.view
-	place := &wire.Place{Challenge: d.plea.Challenge, Room: room, Level: t.level, Serving: v.Serving, Lag: t.lag(), Others: t.referrals(d.key)}
+	place := &wire.Place{Challenge: d.plea.Challenge, Room: room, Level: t.level, Serving: v.Serving, Lag: t.Posts.lag(), Others: t.referrals(d.key)}
 	d.serving = v.Serving
 	if room != wire.NoRoom && d.plea.Feed && t.beat-d.shown >= 2 {
 		place.Seen, d.shown = t.Sightings(), t.beat

@@ -106,19 +106,19 @@ func (ps *Posts) passVoidsDown() {
 	})
 }
 
-func (t *Tree) lag() time.Duration {
-	if t.role == Follower {
-		return t.lagAbove()
+func (ps *Posts) lag() time.Duration {
+	if ps.role == Follower {
+		return ps.lagAbove()
 	}
-	return t.cfg.Pool.Lag(t.now())
+	return ps.cfg.Pool.Lag(ps.now())
 }
 
 // lagAbove is the least that the upstreams tell of, so that one liar can't excuse itself for dropping posts.
-func (t *Tree) lagAbove() time.Duration {
-	if t.role != Follower || len(t.upstreams.list) == 0 {
+func (ps *Posts) lagAbove() time.Duration {
+	if ps.role != Follower || len(ps.upstreams.list) == 0 {
 		return 0
 	}
-	return slices.MinFunc(t.upstreams.list, func(a, b *upstream) int { return cmp.Compare(a.place.Lag, b.place.Lag) }).place.Lag
+	return slices.MinFunc(ps.upstreams.list, func(a, b *upstream) int { return cmp.Compare(a.place.Lag, b.place.Lag) }).place.Lag
 }
 
 // passPostsUp sends the feed what is new. The pool then treats the upstreams as it does a

@@ -240,7 +240,7 @@ func (t *Tree) Step() {
 	t.Posts.checkPosts()
 	t.Posts.passVoidsDown()
 	t.correctFormer()
-	t.cfg.Pool.HearOfLag(t.lagAbove())
+	t.cfg.Pool.HearOfLag(t.Posts.lagAbove())
 	if t.role == Member && !t.gathers() {
 		return
 	}

@@ -101,16 +101,16 @@ type accountsFile struct{ io.ReadSeeker }
 
 func (accountsFile) Close() error { return nil }
 
-func (c *Chain) announce(tell func(h *history.History)) {
+func (c *Chain) announce(tell func(h *history.Writer)) {
 	if !c.Silent {
-		tell(c.History)
-		must.Do(c.History.Drain())
+		tell(c.History.Writer)
+		must.Do(c.History.Writer.Drain())
 	}
 }
 
 // SetCutOff announces that the node, which is ready, is cut off or is back in contact.
 func (c *Chain) SetCutOff(cutOff bool) {
-	c.announce(func(h *history.History) { h.SetState(history.State{Ready: true, Voting: true, CutOff: cutOff}) })
+	c.announce(func(h *history.Writer) { h.SetState(history.State{Ready: true, Voting: true, CutOff: cutOff}) })
 }
 
 // Pay signs a payment that expires in a minute.
@@ -159,7 +159,7 @@ func (c *Chain) commit(block chain.Header) {
 	certificate.Signatures = []chain.Signature{c.Validator.Sign(certificate.Ballot().Digest(c.ChainID))}
 	added := c.Batches(c.Head().Tip, block.Tip)
 	c.Blocks = append(c.Blocks, certificate)
-	c.announce(func(h *history.History) { h.Committed(block, added) })
+	c.announce(func(h *history.Writer) { h.Committed(block, added) })
 }
 
 func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.Head().Cursor) }
@@ -186,7 +186,7 @@ func (c *Chain) Move(escrow anchor.Escrow) *chain.Batch {
 
 // CommitBuilt commits a stored child of the head's batch.
 func (c *Chain) CommitBuilt(batch *chain.Batch) *chain.Batch {
-	c.announce(func(h *history.History) { h.Stored(batch) })
+	c.announce(func(h *history.Writer) { h.Stored(batch) })
 	block := c.child()
 	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil
 	must.Do(c.Store.MoveTo(block.Tip))
@@ -214,7 +214,7 @@ func (c *Chain) Finalize(height chain.Height) {
 	block := c.Blocks[height].Header
 	must.Do(c.Store.Finalize(block))
 	c.Final = height
-	c.announce(func(h *history.History) { h.Finalized(block) })
+	c.announce(func(h *history.Writer) { h.Finalized(block) })
 }
 
 // Reset lets a registration miss its deadline, and commits the fork block. The head state stays where it was.
@@ -231,7 +231,7 @@ func (c *Chain) Reset() {
 	checkpoint := log.Checkpoint()
 	c.Orphans = append(c.Batches(checkpoint.Tip, c.Head().Tip), c.Orphans...)
 	c.Blocks = c.Blocks[:checkpoint.Height+1]
-	c.announce(func(h *history.History) { h.Reset(old, log.Fork(), checkpoint) })
+	c.announce(func(h *history.Writer) { h.Reset(old, log.Fork(), checkpoint) })
 	forkBlock, _ := log.ForkBlock(log.Fork())
 	c.commit(forkBlock)
 }
@@ -241,7 +241,7 @@ func (c *Chain) Prune(height chain.Height) {
 	if height > c.Base {
 		c.Base, c.Earlier = height, nil
 	}
-	c.announce(func(h *history.History) { h.Pruned(c.Blocks[height].Header) })
+	c.announce(func(h *history.Writer) { h.Pruned(c.Blocks[height].Header) })
 }
 
 // Join ends a silence as a snapshot would: history starts anew at the final block.
@@ -250,14 +250,14 @@ func (c *Chain) Join() {
 		c.Earlier = append(c.Earlier, height)
 	}
 	c.Silent, c.Base = false, c.Final
-	c.announce(func(h *history.History) { h.Rebased(c.Blocks[c.Base].Header) })
+	c.announce(func(h *history.Writer) { h.Rebased(c.Blocks[c.Base].Header) })
 	c.repeat(c.Base, c.Head().Height)
 }
 
 func (c *Chain) repeat(after, through chain.Height) {
 	for height := after + 1; height <= through; height++ {
 		block, parent := c.Blocks[height].Header, c.Blocks[height-1].Header
-		c.announce(func(h *history.History) { h.Committed(block, c.Batches(parent.Tip, block.Tip)) })
+		c.announce(func(h *history.Writer) { h.Committed(block, c.Batches(parent.Tip, block.Tip)) })
 	}
 }
 
@@ -274,11 +274,11 @@ func (c *Chain) Restart() {
 		Waited: func(_ chain.Status, took time.Duration) { c.Waits = append(c.Waits, took) },
 	}))
 	for _, height := range c.Earlier {
-		c.History.Kept(c.Blocks[height].Header, c.Batches(c.Blocks[height-1].Header.Tip, c.Blocks[height].Header.Tip))
+		c.History.Writer.Kept(c.Blocks[height].Header, c.Batches(c.Blocks[height-1].Header.Tip, c.Blocks[height].Header.Tip))
 	}
-	c.History.Rebased(c.Blocks[c.Base].Header)
-	c.History.Orphaned(c.Orphans)
+	c.History.Writer.Rebased(c.Blocks[c.Base].Header)
+	c.History.Writer.Orphaned(c.Orphans)
 	c.repeat(c.Base, c.Head().Height)
-	c.History.Finalized(c.Blocks[c.Final].Header)
-	c.announce(func(h *history.History) { h.SetState(history.State{Ready: true, Voting: true}) })
+	c.History.Writer.Finalized(c.Blocks[c.Final].Header)
+	c.announce(func(h *history.Writer) { h.SetState(history.State{Ready: true, Voting: true}) })
 }
