@@ -23,4 +23,4 @@ The bytes, hashes and proofs stayed nearly whole, since a wallet or a checker of
 
 - The audit checks some rules that the manual no longer states. Its list cites the page of the subject, and the rule is in that subject's entry here.
 - Flags and fields still use some words in another sense than the manual does. The glossary lists them, since renaming them would break scripts.
-- The anchor has no OpenAPI file, so the calls that only nodes make are described only in [lines-to-the-anchor](lines-to-the-anchor.md#the-calls-that-only-nodes-and-commands-make).
+- The anchor's OpenAPI file leaves out the forms of the calls that only nodes make. They are described only in [lines-to-the-anchor](lines-to-the-anchor.md#the-calls-that-only-nodes-and-commands-make).

@@ -110,3 +110,13 @@ Each member notes the closing [outside its home](../docs/anchor.md#backups) befo
 
 - A node serves the proof of an account with up to 2 MB of grants and holds, and a disk that of one with up to 24 MB.
 - **The anchor and the nodes keep every payout's entry in memory,** since no summary follows a closing.
+
+## From TypeScript
+
+`wallet.force` and `wallet.claimAccount` take Go's steps, and a passkey can sign for them. Three things differ.
+
+- **A warrant is signed once for all retries,** since each of a passkey's signatures is a prompt. So a forced withdrawal's expiry moves in steps of ten minutes, where Go takes the present second.
+- **A node's proof is passed on as it came.** The library checks it first, and if the anchor refuses it all the same, the next node's is tried.
+- **A key that has not migrated can't force.** That needs the word of `--unused-id`, which only the command line and Go take.
+
+The first test in a browser passed a forced withdrawal, and hung on one that was refused. The anchor let no page read the answers of these two calls, so the library had posted blind, and had learned of success from a node's proof.

@@ -214,7 +214,7 @@ export class Client {
     return escrowOf(this.chain, signalOf(options));
   }
 
-  /** Has the anchor pay out all final withdrawals to an address, as far as its cap allows. However often it is called, each is paid once. */
+  /** Has the anchor pay out all final withdrawals to an address, as far as its cap allows, also once the chain has closed. Each is paid once. */
   async claim(address: Hex, options: CallOptions = {}): Promise<Claimed> {
     return claim(this.chain, shaped(Hash, address, "the address"), signalOf(options));
   }

@@ -1,12 +1,16 @@
-// Money out through the anchor: see docs/escrow.md.
+// Money out through the anchor: see docs/escrow.md and docs/closing.md.
 import * as v from "valibot";
 import { exitOf } from "./address.js";
 import { type Chain, floorNow } from "./chain.js";
-import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
-import { retry } from "./failover.js";
+import { digest } from "./digest.js";
+import { ensure, hasCode, Lasting, messageOf, Refusal } from "./errors.js";
+import { retry, type Visit } from "./failover.js";
+import { batchID } from "./hashes.js";
 import { textOf, within } from "./http.js";
 import type { Node } from "./node.js";
-import { Batch, fromJSON, Hash, type Hex, type Shape, States, Uint } from "./shapes.js";
+import { Batch, fromJSON, Hash, Header, type Hex, type Shape, States, Uint } from "./shapes.js";
+import { Records, RecordsProof } from "./trie.js";
+import type { Warranting } from "./warrant.js";
 
 /** The anchor holds a claim's answer for up to this long, until a quorum has saved it. */
 const confirmingMs = 10_000;
@@ -25,6 +29,7 @@ const Escrow = v.object({
   claimed: Sum,
   max_outflow: Uint,
   outflow_room: Uint,
+  closed: v.optional(v.object({ id: Hash, block: Header, balance: Uint })),
 });
 /** The escrow's books. The opening and the deposits, less the claims, are the supply's total. */
 export type Escrow = v.InferOutput<typeof Escrow>;
@@ -38,16 +43,36 @@ const Claimed = v.object({
 });
 export type Claimed = v.InferOutput<typeof Claimed>;
 
-async function askAnchor<T>({ members, patienceMs }: Chain, path: string, shape: Shape<T>, signal: AbortSignal, body?: string) {
+const PaidOut = v.object({
+  to: v.optional(Hash),
+  amount: Uint,
+  /** Says that another call had made the payout, perhaps to another address. */
+  earlier: v.boolean(),
+});
+export type PaidOut = v.InferOutput<typeof PaidOut>;
+
+const Worth = v.object({ batch: Batch, records: RecordsProof });
+
+/** No other member would say otherwise. */
+const rulings = ["escrow_closed", "chain_closed", "bad_proof", "bad_withdrawal"];
+
+export async function askAnchor<T>(
+  { members, patienceMs }: Chain,
+  path: string,
+  shape: Shape<T>,
+  signal: AbortSignal,
+  body?: string,
+) {
   const answer = await within(signal, patienceMs + (body ? confirmingMs : 0), (signal) =>
     members.first(signal, (get) =>
       get(path, body).catch((error: unknown) => {
         const { cause } = error as Error;
-        if (hasCode(cause, "escrow_closed", "bad_proof")) return cause; // No other member would say otherwise.
+        if (hasCode(cause, ...rulings)) return cause;
         throw new Error(`the anchor: ${messageOf(cause ?? error)}`);
       }),
     ),
   );
+  if (hasCode(answer, "bad_proof")) throw new Error(`the anchor refuses its proof: ${answer.message}`); // Another node's may do.
   if (typeof answer !== "string") throw answer;
   return fromJSON(shape, answer);
 }
@@ -57,12 +82,17 @@ export const escrowOf = (chain: Chain, signal: AbortSignal): Promise<Escrow> =>
 
 /** Brings the anchor a proof of an address's exit that is no older than the call. The anchor checks the rest of it. */
 export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise<Claimed> {
+  const { closed } = await escrowOf(chain, signal);
+  if (closed) {
+    const { amount, earlier } = await payOut(chain, closed, { account: exitOf(to), to }, signal);
+    return { paid: earlier ? 0n : amount, left: 0n };
+  }
   const claimed = await retry(signal, async () => {
     const { checkpoint } = await chain.anchor.terms(signal);
     const floor = floorNow(chain);
     const deniers = new Set<Node>();
     return chain.nodes.sweep(signal, async (node) => {
-      const proof = await proofAt(node, to, signal).catch((error: unknown) =>
+      const proof = await textAt(node, `/v1/accounts/${to}/exit`, signal).catch((error: unknown) =>
         hasCode(error, "no_proof") ? "" : Promise.reject(error),
       );
       if (!proof) {
@@ -76,15 +106,64 @@ export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise
       }
       const shown = fromJSON(v.object({ to: Hash, batch: Batch }), proof);
       ensure(shown.to === to && shown.batch.seq >= checkpoint.tip.seq, "its proof is of another address, or is behind");
-      return askAnchor(chain, "/v1/claims", Claimed, signal, proof).catch((error: unknown) => {
-        throw hasCode(error, "bad_proof") ? new Error(`the anchor refuses its proof: ${error.message}`) : error;
-      });
+      return askAnchor(chain, "/v1/claims", Claimed, signal, proof);
     });
   });
   if (!claimed) throw new Refusal("not_found", `the nodes know of no final withdrawal to ${to}`);
   return claimed;
 }
 
-/** Returns the proof as text, to be passed on as it is. */
-const proofAt = (node: Node, to: Hex, signal: AbortSignal): Promise<string> =>
-  within(signal, node.patienceMs, async (signal) => textOf((await node.open(`/v1/accounts/${to}/exit`, signal)).response));
+interface Claim {
+  account: Hex;
+  to: Hex;
+  /** An exit needs none. */
+  warrant?: Warranting;
+  /** What `kestrel escrow proofs` has printed. No node is asked then. */
+  proofs?: string | undefined;
+}
+
+/** Has the anchor of a closed chain pay all of an account. */
+export async function payOut(
+  chain: Chain,
+  closed: NonNullable<Escrow["closed"]>,
+  claim: Claim,
+  signal: AbortSignal,
+): Promise<PaidOut> {
+  const { account, to, warrant, proofs } = claim;
+  const bodyOf = async (text: string) => {
+    const shown = fromJSON(Worth, text);
+    ensure(batchID(shown.batch) === closed.block.tip.id, "its proof is not of the batch at which the chain closed");
+    const [proven, { batch, records }] = [new Records(shown.records, shown.batch, account), JSON.parse(text)];
+    const hash = digest("kestrel/claim/v1", [chain.genesis.chainID, closed.id, account, to]);
+    return JSON.stringify({ account, to, batch, records, warrant: await warrant?.(hash, proven) });
+  };
+  const post = (body: string) => askAnchor(chain, "/v1/payouts/claims", PaidOut, signal, body);
+  if (proofs !== undefined) {
+    // A proof also names the accounts beside its own.
+    const line = proofs.split("\n").find((line) => line.includes(account) && JSON.parse(line).account === account);
+    if (!line) throw new Refusal("not_found", `the proofs have no account ${account}`);
+    const body = await bodyOf(line);
+    return retry(signal, () => post(body));
+  }
+  return retry(signal, async () => {
+    const deniers = new Set<Node>();
+    let isProven = false;
+    const claimAt = async ({ node, signal }: Visit) => {
+      const text = await textAt(node, `/v1/accounts/${account}/worth`, signal).catch((error: unknown) => {
+        if (hasCode(error, "no_proof")) deniers.add(node);
+        throw error;
+      });
+      const body = await bodyOf(text);
+      isProven = true;
+      return post(body);
+    };
+    return chain.nodes.race(signal, claimAt).catch((error: unknown) => {
+      const isDenied = !isProven && !(error instanceof Lasting) && chain.nodes.enough(deniers);
+      throw isDenied ? new Refusal("not_found", `the nodes know of no account ${account}`) : error;
+    });
+  });
+}
+
+/** Returns a proof as text, to be passed on as it is. */
+export const textAt = (node: Node, path: string, signal: AbortSignal): Promise<string> =>
+  within(signal, node.patienceMs, async (signal) => textOf((await node.open(path, signal)).response));

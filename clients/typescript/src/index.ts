@@ -23,7 +23,7 @@ export {
   Unknown,
   Unsettled,
 } from "./errors.js";
-export type { Claimed, Escrow } from "./escrow.js";
+export type { Claimed, Escrow, PaidOut } from "./escrow.js";
 export type { ChainEvent } from "./events.js";
 export { type FeedPage, type FeedPosting, Watchlist } from "./feed.js";
 export { type Genesis, parseGenesis } from "./genesis.js";

@@ -17,7 +17,7 @@ import {
 import { nameOfOrder } from "./order.js";
 import { assertWith, checkAssertion, type Passkey } from "./passkey.js";
 import { Reader } from "./reader.js";
-import { Bytes, Hash, list, shaped } from "./shapes.js";
+import { Bytes, Hash, type Hex, list, shaped } from "./shapes.js";
 import { Draft, type Envelope, readDraft, readStep, type Signature, type Step } from "./transaction.js";
 import { describeKeyholders, type Hints, nameOfGrant, quoted, wordsOf } from "./words.js";
 
@@ -63,10 +63,16 @@ const File = v.strictObject({
 type Role = Keyholders & { name: string };
 const sponsorRole = "the sponsor";
 
-const keyholderOf = (key: Key): Keyholder => {
+export const keyholderOf = (key: Key): Keyholder => {
   if ("address" in key) return shaped(Hash, key.address, "the signer's address");
   return isPasskey(key.keyholder) ? key.keyholder.toLowerCase() : shaped(Hash, key.keyholder, "the keyholder");
 };
+
+export async function signWith(key: Signer | Passkey, hash: Hex, signal?: AbortSignal): Promise<Signature> {
+  const by = keyholderOf(key);
+  if ("address" in key) return Draft.signatureOf(by, await key.sign(hexToBytes(hash)));
+  return assertWith({ ...key, keyholder: by }, hash, signal);
+}
 
 /** A Proposal travels as JSON.stringify writes it, and its approvers need no network. */
 export class Proposal {
@@ -183,9 +189,8 @@ export class Proposal {
   }
 
   async #ask(key: Key, signal?: AbortSignal): Promise<Signature> {
-    const [by, { hash }] = [keyholderOf(key), this.draft];
-    if ("address" in key) return Draft.signatureOf(by, await key.sign(hexToBytes(hash)));
-    if ("credential" in key) return assertWith({ ...key, keyholder: by }, hash, signal);
+    if ("address" in key || "credential" in key) return signWith(key, this.draft.hash, signal);
+    const by = keyholderOf(key);
     const signature = (await Proposal.read(await key.approve(this, signal))).#signatures.get(by);
     ensure(signature, `${formatKeyholder(by)} has not signed the copy that it returned`);
     return signature;

@@ -156,7 +156,7 @@ function packAuthority({ account, keyholders = oneKey(account), grant }: Authori
   return account + hexOf(flags, 1) + (isOwnKey ? "" : packKeyholders(keyholders)) + (grant ? packKey(grant) : "");
 }
 
-function packSignatures({ account, keyholders = oneKey(account) }: Authority, all: Map<Keyholder, Signature>): Hex {
+export function packSignatures({ account, keyholders = oneKey(account) }: Authority, all: Map<Keyholder, Signature>): Hex {
   const sized = (data: Hex = "") => hexOf(data.length / 2, 2) + data;
   const packed = keyholders.keys.flatMap((key, place) => {
     const s = all.get(key);

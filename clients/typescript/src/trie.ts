@@ -49,6 +49,8 @@ const foldMark = "2f7265636f726473";
 export class Records {
   readonly account: Holding;
   readonly second: bigint;
+  /** How many of the escrow's movements the ledger has made. */
+  readonly movements: bigint;
   /** There is none until the account is handed over. */
   readonly controller: Keyholders | undefined;
   readonly #index: bigint;
@@ -62,6 +64,7 @@ export class Records {
     this.account = verifyAccount(proof.account, batch, address);
     verifyAnnex(proof.account, [proof.orders, proof.rules, supplyRoot(proof)], "the proof of records");
     this.second = batch.time / 1000n;
+    this.movements = proof.supply.movements;
     this.#index = indexOf(proof.account, address);
     this.#parts = proof.parts.map((part) => ({ prefix: part.prefix, values: verifyPart(part, proof.trie) }));
     const keyholders = readKeyholders(new Reader(this.#value(settingsKind, 0n).slice(8) || "0000"));

@@ -1,13 +1,16 @@
 import { type Access, authorityOf, controllersSpace } from "./access.js";
 import { glance } from "./accounts.js";
-import { exitOf, isExit, readAddress } from "./address.js";
+import { exitOf, isExit, parseCheckedAddress, readAddress } from "./address.js";
 import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
 import { type Ending, Errand, type SigningOptions, type Task } from "./errand.js";
 import { Cancelled, NoFunds, NoOrder, Refusal } from "./errors.js";
+import { type PaidOut, payOut } from "./escrow.js";
+import { force } from "./force.js";
 import { newSeed, type Signer } from "./key.js";
 import type { Look, Question } from "./look.js";
 import {
+  checkWhole,
   makeId,
   type Name,
   nameOfOrder,
@@ -25,9 +28,10 @@ import { type Payroll, type PayrollOutcome, type Preview, paidRows, Sheet } from
 import type { Key, Proposal } from "./proposal.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { type PaymentRequest, termsOfRequest } from "./request.js";
-import { Hash, type Hex, shaped } from "./shapes.js";
+import { Hash, type Hex, maxUint64, shaped } from "./shapes.js";
 import { browserStore, type Store } from "./store.js";
-import { byTerms, cancelling, type Draft, doing, paying, type Steps } from "./transaction.js";
+import { byTerms, cancelling, type Draft, doing, orderKeyOf, paying, type Steps } from "./transaction.js";
+import { type Warranting, warrantingBy } from "./warrant.js";
 
 export type PayOptions = CallOptions & SigningOptions;
 
@@ -89,17 +93,41 @@ export class Wallet {
   }
 
   /** Takes money out of the chain, to `to` or else to the wallet's own address. The client's claim then has the anchor pay it out. */
-  async withdraw(order: Partial<OrderName> & Omit<Row, "to"> & { to?: string }, options: PayOptions = {}): Promise<Result> {
-    const [{ to: typed = this.address }, signal] = [order, signalOf(options)];
-    const { question } = await this.#ask({ ...order, to: exitOf(readAddress(typed)) }, "final", signal);
-    const check = async ({ records }: Look) => {
-      if (order.to === undefined && (this.#right.grant || records.controller))
-        throw new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
-      await this.#checkPayees([{ to: typed }], signal);
-      const { on, max_outflow } = await this.client.escrow({ signal });
-      if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+  async withdraw(order: Withdrawal, options: PayOptions = {}): Promise<Result> {
+    const signal = signalOf(options);
+    const { question, to, check } = await this.#askToWithdraw(order, signal);
+    return this.#pay({ ...question, hints: { withdrawsTo: to } }, { ...options, signal, check });
+  }
+
+  /** Is withdraw through the anchor, which closes the chain if validators ignore it. Give the key of the withdrawal that they ignored. */
+  async force(order: Withdrawal & { key: string }, options: CallOptions & Pick<SigningOptions, "maxFee"> = {}): Promise<Result> {
+    const [signal, { key, amount, reference = 0n }] = [signalOf(options), order];
+    const [name, warrant] = [this.#lasting(key), this.#warranting(signal)];
+    if (order.placed) throw new RangeError("a forced withdrawal has no date");
+    const maxFee = checkWhole("maxFee", options.maxFee ?? maxUint64, 64);
+    const { question, to, check } = await this.#askToWithdraw(order, signal);
+    const see = () => this.#errand(question, signal).see();
+    const seen = await see();
+    if (seen.state === "unpaid") await check(seen);
+    const terms = { account: this.address, to, amount, reference: checkWhole("reference", reference, 64), maxFee };
+    return resultOf(
+      name,
+      await force(this.client.chain, { ...terms, key: name.key, order: orderKeyOf(name), see, warrant }, signal),
+    );
+  }
+
+  /** Has the anchor of a closed chain pay the account's balance and holds, once. The address needs its checksum. */
+  async claimAccount(to: string, options: CallOptions & { proofs?: string } = {}): Promise<PaidOut> {
+    const signal = signalOf(options);
+    const claim = {
+      account: this.address,
+      to: parseCheckedAddress(to),
+      warrant: this.#warranting(signal),
+      proofs: options.proofs,
     };
-    return this.#pay({ ...question, hints: { withdrawsTo: readAddress(typed) } }, { ...options, signal, check });
+    const { closed } = await this.client.escrow({ signal });
+    if (!closed) throw new Refusal("chain_open", "the chain has not closed, so money leaves it by a withdrawal");
+    return payOut(this.client.chain, closed, claim, signal);
   }
 
   /** Pays a request. Show its words first. A repeat has the first outcome, even after the request has expired. */
@@ -232,6 +260,25 @@ export class Wallet {
     };
   }
 
+  async #askToWithdraw(order: Withdrawal, signal: AbortSignal) {
+    const { to: typed = this.address } = order;
+    const to = readAddress(typed);
+    const { question } = await this.#ask({ ...order, to: exitOf(to) }, "final", signal);
+    const check = async ({ records }: Look) => {
+      if (order.to === undefined && (this.#right.grant || records.controller))
+        throw new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
+      await this.#checkPayees([{ to: typed }], signal);
+      const { on, max_outflow } = await this.client.escrow({ signal });
+      if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+    };
+    return { question, to, check };
+  }
+
+  #warranting(signal: AbortSignal): Warranting {
+    if (this.#right.grant || this.#right.space) throw new TypeError("only the account's controller can sign for the anchor");
+    return warrantingBy(this.#keys, signal);
+  }
+
   async #pay(question: Asked & { steps: Steps }, options: PayOptions & Pick<Task, "check" | "onlyEnds">): Promise<Result> {
     const errand = this.#errand(question, signalOf(options), options.at);
     return resultOf(question.name, await errand.run({ ...options, keys: this.#keys, steps: question.steps }));
@@ -282,6 +329,8 @@ export class Wallet {
     return new Errand(this.client.chain, { ...question, hints: { ...hints, ...(grants.length && { grants }) } }, signal);
   }
 }
+
+type Withdrawal = Partial<OrderName> & Omit<Row, "to"> & { to?: string };
 
 type Asked = Omit<Question, "want"> & { want?: Firmness };
 

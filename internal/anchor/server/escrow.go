@@ -17,6 +17,8 @@ import (
 const (
 	escrowPath = "/v1/escrow"
 	claimsPath = "/v1/claims"
+	forcePath  = "/v1/withdrawals"
+	payOutPath = "/v1/payouts/claims"
 	// maxClaimBytes is over twice the proof of an account among a billion.
 	maxClaimBytes = 16 << 10
 	// maxForceBytes adds two paths in the trie of records, and eight passkeys' signatures.

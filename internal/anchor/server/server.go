@@ -296,9 +296,9 @@ func (s *server) route(mux router, from origin) {
 		{http.MethodGet, "/v1/movements", s.onceSigning(s.getMovements)},
 		{http.MethodPost, "/v1/deposits", s.onceSigning(s.forOperator(s.postDeposit))},
 		{http.MethodPost, claimsPath, s.onceCurrent(s.postClaim)},
-		{http.MethodPost, "/v1/withdrawals", s.onceCurrent(s.postWithdrawal)},
+		{http.MethodPost, forcePath, s.onceCurrent(s.postWithdrawal)},
 		{http.MethodGet, "/v1/payouts", s.onceSigning(s.getPayouts)},
-		{http.MethodPost, "/v1/payouts/claims", s.onceSigning(s.postPayout)},
+		{http.MethodPost, payOutPath, s.onceSigning(s.postPayout)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))
@@ -371,7 +371,7 @@ func (s *server) handleHere(reign *reign, r *http.Request, handle handler) (any,
 
 // reply dates an answer by the steady clock, since nodes check their own against it.
 func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err error) {
-	if slices.Contains([]string{termsPath, firstProofPath, escrowPath, claimsPath}, r.URL.Path) { // wallets in browsers call these, and they are public
+	if slices.Contains([]string{termsPath, firstProofPath, escrowPath, claimsPath, forcePath, payOutPath}, r.URL.Path) { // wallets in browsers call these, and they are public
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
 	w.Header().Set("Date", s.latest.Load().Now().UTC().Format(http.TimeFormat))
