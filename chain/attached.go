@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -52,6 +53,11 @@ func RoomOf(payments []Payment) (room int) {
 // Attach adds a transaction's bytes to a batch's Attached.
 func Attach(attached, transaction []byte) []byte {
 	return append(binary.AppendUvarint(attached, uint64(len(transaction))), transaction...)
+}
+
+// AttachedSize is how many bytes Attach adds.
+func AttachedSize(transaction []byte) int {
+	return (bits.Len(uint(len(transaction))|1)+6)/7 + len(transaction)
 }
 
 // CutAttached returns the first transaction of those that Attach has written, or nil if there is no whole one.

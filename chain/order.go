@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 // OrderLife is the time from an order payment's since to its expiry. It is part of the format: if it
@@ -16,6 +18,8 @@ const (
 	orderLifeSeconds = uint64(OrderLife / time.Second)
 	// seriesFlag is the top bit of the salt. Single orders lack it, so no stop can name them.
 	seriesFlag = 1 << 20
+
+	seriesTag, orderTag = "kestrel/series/v1", "kestrel/order/v1"
 )
 
 // An Order is a debt that the ledger pays at most once. Orders that differ in any field are different debts.
@@ -58,13 +62,13 @@ func (h orderHash) number() uint64 { return max(binary.BigEndian.Uint64(h[8:])%(
 func (h orderHash) check() uint64  { return binary.BigEndian.Uint64(h[16:]) }
 
 func (o Order) seriesHash() orderHash {
-	return orderHash(Digest("kestrel/series/v1", []Hash{Hash(o.Payer), sha256.Sum256([]byte(o.Series))}, o.Placed))
+	return orderHash(Digest(seriesTag, []Hash{Hash(o.Payer), sha256.Sum256([]byte(o.Series))}, o.Placed))
 }
 
 func (o Order) hashIn(series orderHash) orderHash { return series.with(sha256.Sum256([]byte(o.ID))) }
 
 func (h orderHash) with(id Hash) orderHash {
-	return orderHash(Digest("kestrel/order/v1", []Hash{Hash(h), id}))
+	return orderHash(Digest(orderTag, []Hash{Hash(h), id}))
 }
 
 // SingleOrderKey returns the Key of an order in no series, given the SHA-256 of its ID.
@@ -72,6 +76,25 @@ func SingleOrderKey(payer Key, id Hash, placed uint64) OrderKey {
 	hash := Order{Payer: payer, Placed: placed}.seriesHash().with(id)
 	return OrderKey{hash.series(), hash.number()}
 }
+
+// SingleOrderKeys is SingleOrderKey for n orders, and several times as fast.
+func SingleOrderKeys(n int, order func(i int) (payer Key, id *Hash, placed uint64)) []OrderKey {
+	hashes, keys := make([]orderHash, n), make([]OrderKey, n)
+	manyhash.Sum(hashes, []byte(seriesTag), 2*len(Hash{})+8, func(i int, rest []byte) {
+		payer, _, placed := order(i)
+		binary.BigEndian.AppendUint64(append(append(rest[:0], payer[:]...), noSeries[:]...), placed)
+	})
+	manyhash.Sum(hashes, []byte(orderTag), 2*len(Hash{}), func(i int, rest []byte) {
+		_, id, _ := order(i)
+		*(*orderHash)(rest), *(*Hash)(rest[len(Hash{}):]) = hashes[i], *id
+	})
+	for i, hash := range hashes {
+		keys[i] = OrderKey{hash.series(), hash.number()}
+	}
+	return keys
+}
+
+var noSeries = sha256.Sum256(nil)
 
 // Key returns the order's short hash.
 func (o Order) Key() OrderKey {

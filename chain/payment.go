@@ -54,6 +54,11 @@ func PaymentIDs(chainID Hash, payments []Payment, into []Hash) {
 	}
 }
 
+// IDsOf is PaymentIDs for plain payments that are in no slice.
+func IDsOf(chainID Hash, into []Hash, payment func(i int) Payment) {
+	hashPayments(chainID, into, func(i int, signed []byte) { new(payment(i)).putSigned(signed) })
+}
+
 func hashPayments(chainID Hash, ids []Hash, fill func(i int, signed []byte)) {
 	var prefix [len(paymentTag) + len(chainID)]byte
 	copy(prefix[copy(prefix[:], paymentTag):], chainID[:])

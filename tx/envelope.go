@@ -70,11 +70,15 @@ func (e *Envelope) Key() chain.OrderKey { return e.keyOn(e.Date) }
 func (e *Envelope) UndatedKey() chain.OrderKey { return e.keyOn(0) }
 
 func (e *Envelope) keyOn(date uint64) chain.OrderKey {
-	payer := e.Payer.Account
-	if e.Space != (chain.Key{}) {
-		payer = chain.Key(chain.Digest("kestrel/space/v1", []chain.Hash{chain.Hash(payer), chain.Hash(e.Space)}))
+	return chain.SingleOrderKey(e.keyPayer(), e.ID, date)
+}
+
+// keyPayer is what stands for the payer in the order's keys.
+func (e *Envelope) keyPayer() chain.Key {
+	if e.Space == (chain.Key{}) {
+		return e.Payer.Account
 	}
-	return chain.SingleOrderKey(payer, e.ID, date)
+	return chain.Key(chain.Digest("kestrel/space/v1", []chain.Hash{chain.Hash(e.Payer.Account), chain.Hash(e.Space)}))
 }
 
 // Terms is a short hash of all that an order does. The zero value stands for terms that are not known.

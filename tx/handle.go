@@ -62,20 +62,22 @@ func (t *Signed) HasPasskeys() bool {
 
 // FromBatch returns a transaction for each lead of a batch that has passed VerifyContent. An error means that it is invalid.
 func FromBatch(chainID chain.Hash, batch *chain.Batch) (all []*Signed, err error) {
-	rest := batch.Attached
-	for i := range batch.Leads() {
-		var bytes []byte
-		if bytes, rest = chain.CutAttached(rest); bytes == nil {
-			return nil, fmt.Errorf("%w: entry %d has no transaction", chain.ErrWrongBody, i)
+	leads, encoded := slices.Collect(batch.Leads()), slices.Collect(batch.Transactions())
+	if len(encoded) < len(leads) {
+		return nil, fmt.Errorf("%w: entry %d has no transaction", chain.ErrWrongBody, leads[len(encoded)])
+	}
+	all = slices.Grow(all, len(leads))
+	DecodeAll(chainID, encoded[:len(leads)], func(i int, t *Signed, fault error) {
+		switch all = append(all, t); {
+		case err != nil:
+		case fault != nil:
+			err = fmt.Errorf("entry %d: %w", leads[i], fault)
+		case t.Lead() != batch.Payment(leads[i]):
+			err = fmt.Errorf("entry %d is not the lead of its transaction", leads[i])
 		}
-		t, err := Decode(chainID, bytes)
-		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", i, err)
-		}
-		if t.Lead() != batch.Payment(i) {
-			return nil, fmt.Errorf("entry %d is not the lead of its transaction", i)
-		}
-		all = append(all, t)
+	})
+	if err != nil {
+		return nil, err
 	}
 	return all, nil
 }

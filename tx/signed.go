@@ -1,9 +1,7 @@
 package tx
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"iter"
 
 	"harbor.example/kestrel/chain"
@@ -39,61 +37,6 @@ type Signed struct {
 	oneKey       [1]Keyholder
 	oneTransfer  [1]Transfer
 	oneSignature [1]Signature
-}
-
-// Decode reads a transaction for a chain, and keeps the bytes. Each transaction has only one spelling.
-func Decode(chainID chain.Hash, bytes []byte) (*Signed, error) {
-	t, err := Parse(bytes)
-	if err == nil && t.envelope.Chain != chainID {
-		return nil, fmt.Errorf("%w: it is for the chain %s, and this is %s", ErrMalformed, t.envelope.Chain, chainID)
-	}
-	return t, err
-}
-
-// Parse is Decode for whatever chain the transaction names.
-func Parse(bytes []byte) (*Signed, error) {
-	t := &Signed{bytes: bytes}
-	t.envelope.Payer.Keyholders.Keys, t.step.Transfers, t.signatures = t.oneKey[:0], t.oneTransfer[:0], t.oneSignature[:0]
-	if err := t.read(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-	}
-	e := &t.envelope
-	t.key = e.Key()
-	t.id = new(t.unsignedLead()).ID(e.Chain)
-	if t.slot = t.key; !e.Made && !e.Lasting() {
-		t.slot = e.UndatedKey()
-	}
-	return t, nil
-}
-
-func (t *Signed) read() error {
-	if len(t.bytes) > MaxBytes {
-		return fmt.Errorf("it has %d bytes, over the limit of %d", len(t.bytes), MaxBytes)
-	}
-	r, e := &reader{rest: t.bytes}, &t.envelope
-	r.envelope(e)
-	if r.fail(e.check()); r.err != nil {
-		return r.err
-	}
-	t.hash, t.digest = tagged(envelopeTag, t.bytes[:len(t.bytes)-len(r.rest)]), sha256.Sum256(t.bytes)
-
-	step := r.rest
-	t.number = r.step(&t.step)
-	if r.fail(t.step.check(e)); r.err != nil {
-		return r.err
-	}
-	leaf := tagged(stepTag, step[:len(step)-len(r.rest)])
-	path := make([]chain.Hash, chain.MerkleHeight(uint32(e.Steps)))
-	for i := range path {
-		path[i] = r.hash()
-	}
-	if root, _ := chain.MerkleRoot(leaf, uint64(t.number), path); t.number >= e.Steps || root != e.Root {
-		r.fail(fmt.Errorf("step %d is not one of the envelope's", t.number))
-	}
-	for _, a := range e.authorities() {
-		t.signatures = r.signatures(t.signatures, a.Keyholders)
-	}
-	return r.end()
 }
 
 // ID names the transaction. It depends on the envelope and the step's number, and on no signature.

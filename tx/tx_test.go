@@ -9,8 +9,10 @@ import (
 	"encoding/asn1"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"math"
 	"math/big"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -289,6 +291,11 @@ func FuzzDecode(f *testing.F) {
 		if body := signed.AppendBody(nil, tx.Effect{}); signed.Room() > tx.MaxRoom || len(body) > signed.Room()*chain.EntrySize {
 			t.Errorf("it takes the room of %d, and has %d bytes of entries", signed.Room(), len(body))
 		}
+		if signed.HasShortForm() {
+			if spelled := tx.SpellOut(signed.AppendShort(nil), signed.Envelope().Chain, signed.Payer(), signed.Transfers()[0].To); !bytes.Equal(spelled, data) {
+				t.Errorf("its short form stands for %x", spelled)
+			}
+		}
 		if signed.Envelope().Steps == 1 {
 			if d, err := tx.NewDraft(*signed.Envelope(), *signed.Operations()); err != nil || d.ID(0) != signed.ID() {
 				t.Errorf("it is not spelled as a draft would spell it: %v", err)
@@ -297,10 +304,73 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func FuzzShortForm(f *testing.F) {
+	for _, signed := range []*tx.Signed{
+		payer.Pay("a", since, longOne), payer.PayMade("a", since, toBob), payer.PayDated("a", since+9, since, tx.Transfer{To: bob.Public()}),
+	} {
+		short := signed.AppendShort(nil)
+		if !signed.HasShortForm() || !bytes.Equal(tx.SpellOut(short, chainID, signed.Payer(), signed.Transfers()[0].To), signed.Bytes()) {
+			f.Errorf("%x does not survive its short form", signed.Bytes())
+		}
+		f.Add(short)
+	}
+	f.Fuzz(func(t *testing.T, short []byte) {
+		if signed, err := tx.Decode(chainID, tx.SpellOut(short, chainID, ann.Public(), bob.Public())); err == nil && !signed.HasShortForm() {
+			t.Errorf("it stands for %x", signed.Bytes())
+		}
+	})
+}
+
+func TestManyAreReadAsEachAloneIs(t *testing.T) {
+	var all [][]byte
+	for i := range 40 {
+		id := fmt.Sprint(i)
+		all = append(all, payer.PayMade(id, since, toBob).Bytes(), payer.PayDated(id, since, since, toBob).Bytes(), payer.Pay(id, since, longOne).Bytes())
+	}
+	for i, v := range examples(t) {
+		all = slices.Insert(all, 7*i, v.signed.Bytes())
+	}
+	wrongStep := slices.Clone(all[1])
+	wrongStep[len(wrongStep)-70]++
+	all = slices.Insert(all, 70, nil, all[1][:200], wrongStep, txtest.Payer{Signer: ann}.Pay("elsewhere", since, toBob).Bytes())
+	next, refused := 0, 0
+	tx.DecodeAll(chainID, all, func(i int, got *tx.Signed, err error) {
+		want, wantErr := tx.Decode(chainID, all[next])
+		if i != next || fmt.Sprint(err) != fmt.Sprint(wantErr) || !reflect.DeepEqual(got, want) {
+			t.Errorf("transaction %d came as %d, or differs: %v, and alone %v", next, i, err, wantErr)
+		}
+		if next++; err != nil {
+			refused++
+		} else if e := got.Envelope(); got.Key() != e.Key() || !e.Made && got.Slot().Order != e.UndatedKey() {
+			t.Errorf("transaction %d has other keys than its envelope", i)
+		}
+	})
+	if next != len(all) || refused != 4 {
+		t.Errorf("%d of %d were told of, and %d refused", next, len(all), refused)
+	}
+}
+
 func BenchmarkDecodeOneTransfer(b *testing.B) {
 	encoded := payer.PayMade("a", since, toBob).Bytes()
 	b.ReportAllocs()
 	for b.Loop() {
 		must.Get(tx.Decode(chainID, encoded))
+	}
+}
+
+func BenchmarkDecodeMany(b *testing.B) {
+	all := slices.Repeat([][]byte{payer.PayMade("a", since, toBob).Bytes()}, 32)
+	b.ReportAllocs()
+	for b.Loop() {
+		tx.DecodeAll(chainID, all, func(_ int, _ *tx.Signed, err error) { must.Do(err) })
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/transaction")
+}
+
+func BenchmarkSpellOut(b *testing.B) {
+	short := payer.PayMade("a", since, toBob).AppendShort(nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		tx.SpellOut(short, chainID, chain.Key{1}, chain.Key{2})
 	}
 }

@@ -36,12 +36,14 @@ func (d *door) parseTransactions(body []byte) (*post, error) {
 			return nil, api.Refuse(api.CodeTooLarge, "a binary body may hold at most %d transactions", api.MaxBulkPayments)
 		}
 		end := 4 + int(binary.BigEndian.Uint32(body))
-		all, body = append(all, body[4:end]), body[end:]
+		all, body = append(all, bytes.Clone(body[4:end])), body[end:] // or each would keep the whole body
 	}
 	p := newPost(len(all), answerBulk)
-	for i, one := range all {
-		p.outcomes[i].Error = malformed(d.readTransaction(&p.payments[i], bytes.Clone(one))) // or each would keep the whole body
-	}
+	tx.DecodeAll(d.chainID, all, func(i int, t *tx.Signed, err error) {
+		if p.outcomes[i].Error = malformed(err); err == nil {
+			p.payments[i] = t.Handle()
+		}
+	})
 	return p, nil
 }
 
@@ -61,11 +63,7 @@ func (d *door) parseTransaction(handle *chain.Payment, text []byte) error {
 	if posted.Bytes == nil {
 		return errors.New(`"transaction" is missing`)
 	}
-	return d.readTransaction(handle, posted.Bytes)
-}
-
-func (d *door) readTransaction(handle *chain.Payment, bytes []byte) error {
-	t, err := tx.Decode(d.chainID, bytes)
+	t, err := tx.Decode(d.chainID, posted.Bytes)
 	if err == nil {
 		*handle = t.Handle()
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/elliptic"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -54,12 +55,32 @@ func TestTransactionsSurviveTheCompactForm(t *testing.T) {
 		if _, _, err := packer.Unpack(chain.Hash{}, packed, room-1); err == nil {
 			t.Errorf("a run of %d passed a limit", count)
 		}
-		if _, _, err := packer.Unpack(chain.Hash{1}, packed, room); err == nil {
-			t.Error("it read another chain's transactions")
+		// A short form names no chain, so like a plain payment it fails on another by its signature.
+		if foreign, _, err := packer.Unpack(chain.Hash{1}, packed, room); err == nil {
+			for i := range foreign {
+				if foreign[i].Attached != nil && tx.Of(&foreign[i]).Verify(keys.Verifier{}) == nil {
+					t.Error("it took another chain's transaction")
+				}
+			}
 		}
 		if PackedAlone(packed) != (count == 1) {
 			t.Errorf("a run of %d is alone: %t", count, count != 1)
 		}
+	}
+}
+
+func TestAShortTransactionGoesByItsAccountsPlaces(t *testing.T) {
+	payee := chain.Key{1}
+	s := must.Get(Open(Wallets([]Wallet{{carriedPayer.Signer.Public(), 9}, {payee, 0}}), chain.LedgerRules{FeeAccount: payee}, chain.BatchRef{}))
+	sent := []chain.Payment{handleOf(1)}
+	packed, places := s.Packer().Pack(nil, sent, 2)
+	got, gotPlaces, err := s.Packer().Unpack(chain.Hash{}, packed, 3)
+	if err != nil || !samePayments(got, sent) || !slices.Equal(gotPlaces, places) || places[0] != (Places{1, 2}) || len(packed) > 125 {
+		t.Errorf("%d bytes gave the places %v for %v, and %v", len(packed), gotPlaces, places, err)
+	}
+	smaller := must.Get(Open(Wallets([]Wallet{{payee, 0}}), chain.LedgerRules{FeeAccount: payee}, chain.BatchRef{}))
+	if _, _, err := smaller.Packer().Unpack(chain.Hash{}, packed, 3); !errors.Is(err, ErrUnknownAccount) {
+		t.Errorf("a reader that lacks an account gave %v", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/tx"
 )
 
 // The compact form of a run of payments is their room and then, for each:
@@ -17,9 +18,14 @@ import (
 // Numbers are varints. A place is an account's index plus one, or else 0 and then the address (32). Only an anchored
 // account goes by its index, since no reset can give that index to another, and every node that has it agrees.
 //
-// In a run, where no payment has a result, a transaction is the number 1, its length and its bytes.
+// In a run, where no payment has a result, those codes mark transactions. One that has a short form is:
+//
+//	3 × payer's place + 2 | payee's place | the short form's length | the short form
+//
+// Any other is the number 1, its length and its bytes.
 const (
 	transactionCode   = 1
+	shortCode         = 2
 	resultCodes       = uint64(chain.PaidOpening) + 1
 	leastCompactBytes = 6 + len(chain.Signature{})
 	// UsualCompactBytes is about what a payment between anchored accounts takes.
@@ -113,10 +119,10 @@ func PackedCount(packed []byte) int {
 
 // PackedAlone reports that Pack wrote one transaction and nothing else.
 func PackedAlone(packed []byte) bool {
-	r := compactReader{rest: packed}
-	room, code := r.number(), r.number()
-	transaction, rest := chain.CutAttached(r.rest)
-	return room <= chain.MaxRoom && code == transactionCode && transaction != nil && len(rest) == 0 && len(packed) <= chain.MaxRoom*MaxCompactBytes
+	r := compactReader{rest: packed, chainID: new(chain.Hash)}
+	room := r.number()
+	r.readOne(0, new(chain.Payment), new(Places))
+	return room <= chain.MaxRoom && len(r.carried) == 1 && r.end() == nil && len(packed) <= chain.MaxRoom*MaxCompactBytes
 }
 
 // Unpack reads what Pack wrote, unless that takes more room than limit.
@@ -136,10 +142,10 @@ func (p Packer) Unpack(chainID chain.Hash, packed []byte, limit int) ([]chain.Pa
 	if count+r.extraRoom != room {
 		return nil, nil, errMalformed
 	}
-	if count < most {
+	if 2*count < most {
 		return slices.Clone(payments[:count]), places[:count], nil
 	}
-	return payments, places, nil
+	return payments[:count:count], places[:count], nil
 }
 
 // UnpackBody reads a body of at most limit payments that PackBody wrote.
@@ -185,16 +191,22 @@ func (w *compactWriter) write(payments []chain.Payment, places []Places, result 
 	buf := w.buf
 	for i := range payments {
 		p, at := &payments[i], places[i]
+		code := uint64(result(i))
 		if p.Attached != nil {
-			buf = chain.Attach(append(buf, transactionCode), p.Attached.Bytes)
-			continue
+			if code = shortCode; !tx.Of(p).HasShortForm() {
+				buf = chain.Attach(append(buf, transactionCode), p.Attached.Bytes)
+				continue
+			}
 		}
-		code := resultCodes*uint64(at.from) + uint64(result(i))
-		if buf = binary.AppendUvarint(buf, code); at.from == 0 {
+		if buf = binary.AppendUvarint(buf, resultCodes*uint64(at.from)+code); at.from == 0 {
 			buf = append(buf, p.From[:]...)
 		}
 		if buf = binary.AppendUvarint(buf, uint64(at.to)); at.to == 0 {
 			buf = append(buf, p.To[:]...)
+		}
+		if p.Attached != nil {
+			buf = chain.Attach(buf, tx.Of(p).AppendShort(make([]byte, 0, MaxCompactBytes)))
+			continue
 		}
 		buf = binary.AppendUvarint(binary.AppendUvarint(buf, p.Amount), p.Nonce)
 		buf = binary.AppendUvarint(binary.AppendVarint(buf, int64(p.Expires-w.expires)), p.Reference)
@@ -213,6 +225,16 @@ type compactReader struct {
 	// chainID is nil for a body, which has no transactions. extraRoom is what those read so far take beyond one each.
 	chainID   *chain.Hash
 	extraRoom int
+	// carried are the present window's transactions, and spelled is room for their bytes.
+	carried []carried
+	spelled [][]byte
+}
+
+// A carried transaction waits for its accounts' addresses, and for others to be hashed with.
+type carried struct {
+	index int
+	form  []byte
+	short bool
 }
 
 func (p Packer) newReader(packed []byte, limit, leastBytes int) (r *compactReader, count int, err error) {
@@ -255,15 +277,51 @@ func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
 	return uint32(place)
 }
 
-func (r *compactReader) transaction(handle *chain.Payment) {
-	var transaction []byte
-	var err error
-	transaction, r.rest = chain.CutAttached(r.rest)
-	*handle, err = readHandle(*r.chainID, transaction)
-	if err != nil {
+func (r *compactReader) carry(index int, short bool) {
+	var form []byte
+	if form, r.rest = chain.CutAttached(r.rest); form == nil {
 		r.fail()
 	}
-	r.extraRoom += handle.Room() - 1
+	r.carried = append(r.carried, carried{index, form, short})
+}
+
+// makeHandles puts those of the carried transactions in their places in the window.
+func (r *compactReader) makeHandles(payments []chain.Payment) {
+	for _, c := range r.carried {
+		if p := &payments[c.index]; c.short {
+			r.spelled = append(r.spelled, tx.SpellOut(c.form, *r.chainID, p.From, p.To))
+		} else {
+			r.spelled = append(r.spelled, slices.Clone(c.form)) // or one that waits long would keep its whole message in memory
+		}
+	}
+	tx.DecodeAll(*r.chainID, r.spelled, func(i int, t *tx.Signed, err error) {
+		if err != nil {
+			r.fail()
+			return
+		}
+		payments[r.carried[i].index] = t.Handle()
+		r.extraRoom += t.Room() - 1
+	})
+	r.carried, r.spelled = r.carried[:0], r.spelled[:0]
+}
+
+func (r *compactReader) readOne(i int, p *chain.Payment, places *Places) {
+	code := r.number()
+	if r.chainID != nil && code == transactionCode {
+		r.carry(i, false)
+		return
+	}
+	r.results[i], places.from = chain.Result(code%resultCodes), r.place(code/resultCodes, &p.From)
+	places.to = r.place(r.number(), &p.To)
+	if r.chainID != nil && code%resultCodes == shortCode {
+		r.carry(i, true)
+		return
+	}
+	p.Amount, p.Nonce = r.number(), r.number()
+	zigzag := r.number()
+	r.expires += zigzag>>1 ^ -(zigzag & 1)
+	p.Expires, p.Reference = r.expires, r.number()
+	r.bytes(p.Signature[:])
 }
 
 // read fills in up to half a window of payments, and returns how many. Only a run may end sooner.
@@ -273,21 +331,13 @@ func (r *compactReader) read(payments []chain.Payment, places []Places) int {
 			payments = payments[:i]
 			break
 		}
-		p, code := &payments[i], r.number()
-		if r.chainID != nil && code == transactionCode {
-			r.transaction(p)
-			continue
-		}
-		r.results[i], places[i].from = chain.Result(code%resultCodes), r.place(code/resultCodes, &p.From)
-		places[i].to = r.place(r.number(), &p.To)
-		p.Amount, p.Nonce = r.number(), r.number()
-		zigzag := r.number()
-		r.expires += zigzag>>1 ^ -(zigzag & 1)
-		p.Expires, p.Reference = r.expires, r.number()
-		r.bytes(p.Signature[:])
+		r.readOne(i, &payments[i], &places[i])
 	}
 	if r.err == nil && !r.anchored.name(payments, places) && !r.nameLent(payments, places) {
 		r.err = ErrUnknownAccount
+	}
+	if r.err == nil && len(r.carried) > 0 {
+		r.makeHandles(payments)
 	}
 	return len(payments)
 }

@@ -1,35 +1,41 @@
 package ledger
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
 )
 
 // ReadList reads the whole cells of a list of payments, and leaves out any transaction that is malformed.
 func ReadList(chainID chain.Hash, list []byte) Lot {
-	payments := make([]chain.Payment, len(list)/chain.PaymentSize)
-	count := 0
-	for len(list) >= chain.PaymentSize {
+	payments, count := make([]chain.Payment, len(list)/chain.PaymentSize), 0
+	var transactions [][]byte
+	var indexes, malformed []int
+	for ; len(list) >= chain.PaymentSize; count++ {
 		size, transaction := chain.FirstListed(list)
 		if transaction == nil {
 			payments[count].Decode(list)
-			count++
-		} else if handle, err := readHandle(chainID, transaction); err == nil {
-			payments[count] = handle
-			count++
+		} else { // without a copy, one that waits long would keep its whole message in memory
+			transactions, indexes = append(transactions, slices.Clone(transaction)), append(indexes, count)
 		}
 		list = list[size:]
 	}
-	return NewLot(chainID, payments[:count], nil)
-}
-
-// readHandle copies the bytes, or one transaction that waits long would keep its whole message in memory.
-func readHandle(chainID chain.Hash, transaction []byte) (chain.Payment, error) {
-	t, err := tx.Decode(chainID, append([]byte(nil), transaction...))
-	if err != nil {
-		return chain.Payment{}, err
+	tx.DecodeAll(chainID, transactions, func(i int, t *tx.Signed, err error) {
+		if err != nil {
+			malformed = append(malformed, indexes[i])
+		} else {
+			payments[indexes[i]] = t.Handle()
+		}
+	})
+	lot := NewLot(chainID, payments[:count], nil)
+	if len(malformed) == 0 {
+		return lot
 	}
-	return t.Handle(), nil
+	return lot.Only(func(i int) bool {
+		_, bad := slices.BinarySearch(malformed, i)
+		return !bad
+	})
 }
 
 // Signed returns what was signed of a batch of payments, in order: its plain payments, and its transactions' handles.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/tx"
 )
 
@@ -116,21 +118,26 @@ type mixedBatch struct {
 
 // readMixed takes the entries from first on. It leaves the chain of each transaction to whoever checks its signatures.
 func readMixed(batch *chain.Batch, first int) (*mixedBatch, error) {
-	m, rest := &mixedBatch{Batch: batch}, batch.Attached
+	m, encoded, size := &mixedBatch{Batch: batch}, slices.Collect(batch.Transactions()), 0
+	transactions, faults := make([]*tx.Signed, len(encoded)), make([]error, len(encoded))
+	cores.Split(len(encoded), func(from, to int) {
+		tx.ParseAll(encoded[from:to], func(i int, t *tx.Signed, err error) { transactions[from+i], faults[from+i] = t, err })
+	})
 	for i := first; i < batch.Len(); {
 		p, length := batch.Payment(i), 1
-		if kind, _ := p.Spare(); kind == chain.SpareLead {
-			var encoded []byte
-			encoded, rest = chain.CutAttached(rest)
-			t, err := tx.Parse(encoded)
-			if err != nil {
-				return nil, fmt.Errorf("entry %d: %w", i, err)
+		if p.IsLead() {
+			if len(transactions) == 0 {
+				return nil, fmt.Errorf("entry %d has no transaction", i)
+			} else if faults[0] != nil {
+				return nil, fmt.Errorf("entry %d: %w", i, faults[0])
 			}
-			p, length = t.Handle(), t.Entries()
+			t := transactions[0]
+			p, length, size = t.Handle(), t.Entries(), size+chain.AttachedSize(t.Bytes())
+			transactions, faults = transactions[1:], faults[1:]
 		}
 		m.payments, m.entries, i = append(m.payments, p), append(m.entries, i), i+length
 	}
-	if len(rest) > 0 {
+	if size < len(batch.Attached) {
 		return nil, errors.New("it has bytes that are of none of its transactions")
 	}
 	return m, nil
