@@ -123,6 +123,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [snapshots-of-changes](snapshots-of-changes.md): writes that follow what changed, and one ledger in memory.
 - [questions-for-clusters](questions-for-clusters.md): each run on many machines, and what it answered.
 - [transactions-in-a-node](transactions-in-a-node.md): a transaction travels as an order does, with its bytes attached.
+- [transactions-at-a-rush](transactions-at-a-rush.md): 100,000 payments a second among 200 million accounts, half of them transactions.
 
 ## Answers and wallets
 

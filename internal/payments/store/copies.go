@@ -33,7 +33,7 @@ func (d copyDir) List() (copies []string, err error) {
 	return copies, err
 }
 
-// keepCopy follows each snapshot that is served, and comes before history is pruned for it. A whole one needs none, since it shares nothing with the one before.
+// keepCopy follows each snapshot that is served, and comes before history is pruned for it.
 // The copies are spares, so any failure is only a flaw.
 func (b *Store) keepCopy(s *Still, room Room) error {
 	flaw, err := b.makeCopy(s, room)
@@ -48,7 +48,14 @@ func (b *Store) makeCopy(s *Still, room Room) (flaw, err error) {
 		return nil, err
 	}
 	newest := b.snapshots.newest()
-	if newest.Changes == nil || !b.copies.hasRoomFor(newest, room) {
+	// A whole snapshot shares nothing with the one before, and so needs no copy yet. But a large one gets it at once, or every
+	// node would write it when a rush of payments brings the next snapshot (journal/transactions-at-a-rush.md).
+	if newest.Changes == nil {
+		if err := b.copies.clear(); err != nil || !b.changesAllowed.Load() || newest.bodyBytes < b.options.CopyAtOnceFrom {
+			return nil, err
+		}
+	}
+	if !b.copies.hasRoomFor(newest, room) {
 		return nil, b.copies.clear()
 	}
 	err = b.copies.become(newest)

@@ -22,6 +22,7 @@ const (
 	defaultPinBytes      = 4 << 30
 	defaultPieceAccounts = 1 << 14 // 768 KiB
 	defaultShareFrom     = 1 << 23 // 600 MB
+	defaultCopyAtOnce    = 512 << 20
 )
 
 // Open starts both states at the newest sound snapshot. If there is none it
@@ -39,6 +40,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	b.opening.progress = b.options.OpeningProgress
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
 	b.options.PinBytes = cmp.Or(b.options.PinBytes, defaultPinBytes)
+	b.options.CopyAtOnceFrom = cmp.Or(b.options.CopyAtOnceFrom, defaultCopyAtOnce)
 	b.partial.dir = dir
 	b.oldSpans.OldSpans, b.oldSpans.fileBytes = b.options.OldSpans, b.options.SegmentBytes/spanFilesPerSegment
 	b.spares = newSpares()

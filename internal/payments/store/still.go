@@ -81,7 +81,9 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 			return flawIfDamage(err)
 		}
 		written := b.snapshots.newest()
-		room.Free -= written.bodyBytes
+		if room.Free -= written.bodyBytes; written.Changes == nil {
+			room.Ample -= written.bodyBytes
+		}
 		if !written.served() {
 			return flawIfDamage(b.snapshots.keepServed(keptSnapshots + maxPinned))
 		}

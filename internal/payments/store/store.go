@@ -44,6 +44,8 @@ type Options struct {
 	PieceAccounts int
 	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has.
 	ShareFrom int
+	// CopyAtOnceFrom is the size from which a whole snapshot gets its copy before any changes rest on it.
+	CopyAtOnceFrom int64
 	// OldSpans says where the spans of orders go that the floor has passed. A node sets it. Zero keeps none.
 	OldSpans OldSpans
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -74,6 +75,32 @@ func TestASnapshotsFileThatCannotBeReadCountsAsDamaged(t *testing.T) {
 			must.Pass(t, b.Finalize(tip.block()))
 			w.wantState(t, b.Final, tip)
 		}
+	}
+}
+
+func TestALargeBaseIsCopiedAtOnceIfBothFit(t *testing.T) {
+	for _, bases := range []float64{1.5, 3} {
+		w, dir, options := orderWorld(t, 300, 3), disk.NewMemory(), small
+		options.CopyAtOnceFrom = 1
+		b, tip := w.openSharing(t, dir, options), w.child(w.root)
+		must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()))
+		room := Room{Free: AnyRoom.Free, Ample: int64(bases * float64(b.SnapshotBytes()))}
+		must.Pass(t, b.SaveSnapshot(b.StillFinal(), ForRestarts, room))
+		base := snapshotFiles(dir)[0]
+		if copied := slices.Contains(must.Get(dir.List()), copyPrefix+base); copied != (bases > 2) {
+			t.Fatalf("with room for %.1f bases, it has a copy: %t", bases, copied)
+		}
+		touched := false
+		dir.SetHook(func(_ disk.Op, name string) error {
+			touched = touched || name == copyPrefix+base+disk.TempSuffix
+			return nil
+		})
+		tip = w.snapshotChild(t, b, tip)
+		if touched != (bases < 2) {
+			t.Errorf("with room for %.1f bases, the next snapshot copied the base: %t", bases, touched)
+		}
+		must.Pass(t, dir.Remove(base))
+		w.wantState(t, w.open(t, dir).Final, tip)
 	}
 }
 
