@@ -54,7 +54,7 @@ func (m *model) mark(order rules.OrderID) orderMark {
 func newModel(found *violations, r *load.Record, first chain.LedgerRules, opening uint64) *model {
 	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
 		orders: map[orderMark]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
-		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
+		wallets: sync.OnceValue(r.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	m.openedWithOthers, m.trusted = func() bool { return false }, map[chain.Key]bool{}
 	m.books, m.yields = readBooks(found, r.Anchor), rules.Yields{}
 	m.transacted = newTransacted()

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
@@ -58,8 +60,28 @@ func (p *Plan) addresses() iter.Seq2[int, chain.Key] {
 	}
 }
 
-// WalletTest returns a test of whether an address is a test wallet's. It goes by the first eight bytes, which are random.
-func (p *Plan) WalletTest() func(chain.Key) bool {
+// WalletTest returns a test of whether an address is a test wallet's. Deriving them all takes a large chain
+// minutes, so it first tries the office's payers, and the last senders, among which its banker usually is.
+func (r *Record) WalletTest() func(chain.Key) bool {
+	const lastSenders = 256
+	known, first := map[chain.Key]bool{}, max(r.Plan.senders()-lastSenders, 0)
+	for _, address := range r.Plan.derive(first, make([]chain.Key, r.Plan.senders()-first)) {
+		known[address] = true
+	}
+	for n := 0; r.Plan.Transactions > 0 && n < firms+int(min(r.End, time.Hour)/jobEvery); n++ {
+		known[r.officePayer(n).Public()] = false
+	}
+	all := sync.OnceValue(r.Plan.walletTest)
+	return func(address chain.Key) bool {
+		if is, found := known[address]; found {
+			return is
+		}
+		return all()(address)
+	}
+}
+
+// walletTest goes by the first eight bytes, which are random.
+func (p *Plan) walletTest() func(chain.Key) bool {
 	starts := make([]uint64, p.Wallets)
 	for i, address := range p.addresses() {
 		starts[i] = binary.BigEndian.Uint64(address[:])

@@ -72,7 +72,7 @@ func (r *run) runOffice(ctx, sending context.Context) {
 	}
 	var capital []tx.Transfer
 	for i := range o.firms {
-		o.firms[i] = o.newPayer(i)
+		o.firms[i] = o.record.officePayer(i)
 		capital = append(capital, tx.Transfer{To: o.firms[i].Public(), Amount: o.wealth})
 	}
 	if !pause(sending, -r.now()) {
@@ -90,15 +90,15 @@ func (r *run) runOffice(ctx, sending context.Context) {
 			rows[i] = tx.Transfer{To: o.staff[(first+i)%staff], Amount: 1 + rng.Uint64N(100)}
 		}
 		if s.poor {
-			r.errand(func() { o.workPoor(ctx, s, o.newPayer(firms+n), rows) })
+			r.errand(func() { o.workPoor(ctx, s, o.record.officePayer(firms+n), rows) })
 		} else {
 			r.errand(func() { o.work(ctx, s, payer, rows) })
 		}
 	}
 }
 
-func (o *office) newPayer(n int) *keys.Private {
-	return keys.TestWallet(fmt.Sprintf("%s/office/%x", o.Plan.Family, o.record.reference(0, 0)), n)
+func (r *Record) officePayer(n int) *keys.Private {
+	return keys.TestWallet(fmt.Sprintf("%s/office/%x", r.Plan.Family, r.reference(0, 0)), n)
 }
 
 func (o *office) fund(ctx context.Context, rows ...tx.Transfer) {
