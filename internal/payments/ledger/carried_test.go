@@ -58,8 +58,8 @@ func TestTransactionsSurviveTheCompactForm(t *testing.T) {
 		// A short form names no chain, so like a plain payment it fails on another by its signature.
 		if foreign, _, err := packer.Unpack(chain.Hash{1}, packed, room); err == nil {
 			for i := range foreign {
-				if foreign[i].Attached != nil && tx.Of(&foreign[i]).Verify(keys.Verifier{}) == nil {
-					t.Error("it took another chain's transaction")
+				if foreign[i].Attached != nil && (tx.Of(&foreign[i]).Verify(keys.Verifier{}) == nil || tx.Of(&payments[i]).Verify(keys.Verifier{}) != nil) {
+					t.Error("a transaction is sound on another chain, or not on its own")
 				}
 			}
 		}

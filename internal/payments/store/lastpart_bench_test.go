@@ -1,8 +1,13 @@
+//go:build unix
+
 package store
 
 import (
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
@@ -17,32 +22,56 @@ type unchecked chain.Key
 func (u unchecked) Public() chain.Key               { return chain.Key(u) }
 func (u unchecked) Sign(chain.Hash) chain.Signature { return chain.Signature{} }
 
-// BenchmarkLastPart is what a vote waits for at 25,000 a second: a quick block's orders, from their part to a stored batch.
+// BenchmarkLastPart is what a vote waits for at 100,000 a second: a quick block's orders, from their runs to a stored batch.
+// It also gives the CPU time and the packed bytes for a payment, without its signature's check.
 func BenchmarkLastPart(b *testing.B) {
-	const count, second = 10_000, 1_800_000_000
+	const count, runLength, second = 20_000, 500, 1_800_000_000
+	defer debug.SetGCPercent(debug.SetGCPercent(15)) // as in a node
+	n, at := newBench(b), chain.Time(second*1000)
+	n.AllowTransactions(true)
+	packRuns := func(percent int) (runs [][]byte) {
+		payments := n.traffic(count)
+		for i, p := range payments {
+			id := fmt.Sprint(len(n.refs), "/", i)
+			payments[i] = chain.Order{Payer: p.From, ID: id, Placed: second}.Pay(p.To, 1, 0, second)
+			if i*37%100 < percent && !p.From.Forgeable() {
+				payments[i] = txtest.Payer{Chain: n.chainID, Signer: unchecked(p.From)}.PayMade(id, second, tx.Transfer{To: p.To, Amount: 1}).Handle()
+			}
+		}
+		for run := range slices.Chunk(payments, runLength) {
+			packed, _ := n.Pack(nil, run, n.AnchoredAccounts())
+			runs = append(runs, packed)
+		}
+		return runs
+	}
 	for _, percent := range []int{0, 50, 100} {
 		b.Run(fmt.Sprint(percent, "%transactions"), func(b *testing.B) {
-			n, t, at := newBench(b), timings{}, chain.Time(second*1000)
-			n.AllowTransactions(true)
+			t, spent, bytes := timings{}, time.Duration(0), 0
 			for b.Loop() {
-				payments := n.traffic(count)
-				for i, p := range payments {
-					id := fmt.Sprint(len(n.refs), "/", i)
-					payments[i] = chain.Order{Payer: p.From, ID: id, Placed: second}.Pay(p.To, 1, 0, second)
-					if i%100 < percent && !p.From.Forgeable() {
-						payments[i] = txtest.Payer{Chain: n.chainID, Signer: unchecked(p.From)}.PayMade(id, second, tx.Transfer{To: p.To, Amount: 1}).Handle()
+				runs := packRuns(percent)
+				user, kernel := processTime(b)
+				var servings []*Serving
+				t.time("unpack", func() {
+					for _, packed := range runs {
+						payments, places, err := n.Unpack(packed, 3*runLength)
+						must.Pass(b, err)
+						servings, bytes = append(servings, &Serving{Lot: ledger.NewLot(n.chainID, payments, places)}), bytes+len(packed)
 					}
-				}
-				served, d := &Serving{Lot: ledger.NewLot(n.chainID, payments, nil)}, must.Get(n.Begin(n.tip(), at))
-				t.time("append", func() { must.Pass(b, d.Append(served)) })
+				})
+				d := must.Get(n.Begin(n.tip(), at))
+				t.time("append", func() { must.Pass(b, d.Append(servings...)) })
 				t.time("finish", func() { n.refs = append(n.refs, must.Get(d.Finish(at)).Header.Ref()) })
-				if len(served.Skipped) > 0 {
-					b.Fatalf("%d were skipped", len(served.Skipped))
+				if slices.ContainsFunc(servings, func(s *Serving) bool { return len(s.Skipped) > 0 }) {
+					b.Fatal("some were skipped")
 				}
-				must.Pass(b, n.MoveTo(n.tip()))
+				t.time("move", func() { must.Pass(b, n.MoveTo(n.tip())) })
 				must.Pass(b, n.Finalize(n.block()))
+				userAfter, kernelAfter := processTime(b)
+				spent += userAfter - user + kernelAfter - kernel
 			}
 			t.report(b)
+			b.ReportMetric(float64(spent)/float64(b.N*count), "cpu-ns")
+			b.ReportMetric(float64(bytes)/float64(b.N*count), "packed-B")
 		})
 	}
 }
