@@ -94,8 +94,9 @@ func (p *Payment) Commits(transaction []byte) bool {
 // Leads yields the index of each lead.
 func (b *Batch) Leads() iter.Seq[int] {
 	return func(yield func(int) bool) {
+		var p Payment
 		for i := range b.Len() {
-			p := Payment{Nonce: binary.BigEndian.Uint64(b.Body[i*EntrySize+nonceAt:])}
+			p.Nonce = binary.BigEndian.Uint64(b.Body[i*EntrySize+nonceAt:])
 			if p.IsLead() && !yield(i) {
 				return
 			}

@@ -111,17 +111,15 @@ func AppendEntryIDs(ids []Hash, chainID Hash, entries []byte) []Hash {
 	return ids
 }
 
-// FillEntryIDs sets the IDs of the entries at some indexes of a body, on all cores.
+// FillEntryIDs sets the IDs of the entries at some indexes of a body. It uses one core.
 func FillEntryIDs(ids []Hash, chainID Hash, body []byte, indexes []int) {
-	cores.Split(len(indexes), func(from, to int) {
-		var room [256]Hash
-		for some := range slices.Chunk(indexes[from:to], len(room)) {
-			hashPayments(chainID, room[:len(some)], func(i int, signed []byte) { copy(signed, body[some[i]*EntrySize:]) })
-			for i, index := range some {
-				ids[index] = room[i]
-			}
+	var room [128]Hash
+	for some := range slices.Chunk(indexes, len(room)) {
+		hashPayments(chainID, room[:len(some)], func(i int, signed []byte) { copy(signed, body[some[i]*EntrySize:]) })
+		for i, index := range some {
+			ids[index] = room[i]
 		}
-	})
+	}
 }
 
 // Claims returns each payment's signature check, and so its ID.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 // This file alone knows how a batch holds a transaction: as a lead, a posting for the payer, one for a sponsor, and an
@@ -44,6 +45,16 @@ func (t *Signed) AppendEntries(body []byte, ids []chain.Hash, effect Effect) ([]
 
 // AppendBody is AppendEntries without the IDs.
 func (t *Signed) AppendBody(body []byte, effect Effect) []byte {
+	afterLead := len(body) + chain.EntrySize
+	body = t.AppendUnbound(body, effect)
+	for at := afterLead; at < len(body); at += chain.EntrySize {
+		new(bound(chain.DecodePayment(body[at:]))).Append(body[:at])
+	}
+	return body
+}
+
+// AppendUnbound is AppendBody without the hash that binds each entry after the lead to its transaction. Bind must follow.
+func (t *Signed) AppendUnbound(body []byte, effect Effect) []byte {
 	body = slices.Grow(body, t.Entries()*chain.EntrySize)
 	add := func(entry chain.Payment) { body = chain.AppendEntry(body, &entry, chain.Paid) }
 	add(t.Lead())
@@ -52,9 +63,59 @@ func (t *Signed) AppendBody(body []byte, effect Effect) []byte {
 		add(t.posting(sponsor, effect.Sponsor))
 	}
 	for i, transfer := range t.step.Transfers {
-		add(Paid{t.id, t.Payer(), effect.Count - uint64(len(t.step.Transfers)-1-i), transfer}.entry())
+		add(Paid{t.id, t.Payer(), effect.Count - uint64(len(t.step.Transfers)-1-i), transfer}.unbound())
 	}
 	return body
+}
+
+// An entry's ID covers no signature, and that field holds the transaction's ID and an account or a reference. So a field that it covers has their hash.
+const postingTag, transferTag = "kestrel/posting/v1", "kestrel/transfer/v1"
+
+func bindingTag(entry *chain.Payment) string {
+	if entry.IsTransfer() {
+		return transferTag
+	}
+	return postingTag
+}
+
+func bound(entry chain.Payment) chain.Payment {
+	setBinding(&entry, chain.Digest(bindingTag(&entry), []chain.Hash{chain.Hash(entry.Signature[32:]), chain.Hash(entry.Signature[:])}))
+	return entry
+}
+
+func setBinding(entry *chain.Payment, sum chain.Hash) {
+	if entry.IsTransfer() {
+		entry.Expires = binary.BigEndian.Uint64(sum[:])&checkBits | farAhead
+	} else {
+		entry.To = chain.Key(sum)
+	}
+}
+
+// Bind completes the entries at some indexes of a body, which AppendUnbound wrote. Many together cost a third as much.
+func Bind(body []byte, indexes []int) {
+	var entries [64]chain.Payment
+	var sums [len(entries)]chain.Hash
+	for some := range slices.Chunk(indexes, len(entries)) {
+		for i, index := range some {
+			entries[i].Decode(body[index*chain.EntrySize:])
+		}
+		for _, tag := range [...]string{postingTag, transferTag} {
+			tagged := make([]int, 0, len(entries))
+			for i := range some {
+				if bindingTag(&entries[i]) == tag {
+					tagged = append(tagged, i)
+				}
+			}
+			manyhash.Sum(sums[:len(tagged)], []byte(tag), len(chain.Signature{}), func(k int, rest []byte) {
+				signature := &entries[tagged[k]].Signature
+				*(*chain.Signature)(rest) = pair([32]byte(signature[32:]), [32]byte(signature[:]))
+			})
+			for k, i := range tagged {
+				setBinding(&entries[i], sums[k])
+				entries[i].Append(body[:some[i]*chain.EntrySize])
+			}
+		}
+	}
 }
 
 // leadOf takes the envelope's hash and key. A dated order's lead has that key, so that an index finds it as it does a plain order.
@@ -105,12 +166,11 @@ func ReadLead(entry *chain.Payment) (Lead, bool) {
 
 func (t *Signed) posting(account chain.Key, p Posting) chain.Payment {
 	p.Transaction, p.Account = t.id, account
-	return p.entry(t.envelope.Expiry)
+	return p.unbound(t.envelope.Expiry)
 }
 
-func (p Posting) entry(expiry uint64) chain.Payment {
+func (p Posting) unbound(expiry uint64) chain.Payment {
 	return chain.Payment{
-		To:     chain.Key(chain.Digest("kestrel/posting/v1", []chain.Hash{p.Transaction, chain.Hash(p.Account)})),
 		Amount: p.Held + p.Freed, Nonce: chain.SpareNonce(chain.SparePosting, uint64(2*p.Counted+count(p.Freed > 0))),
 		Expires: expiry, Reference: p.Fee, Signature: pair(p.Account, p.Transaction),
 	}
@@ -128,7 +188,7 @@ func ReadPosting(entry *chain.Payment) (Posting, bool) {
 	} else {
 		p.Held = entry.Amount
 	}
-	return p, p.entry(entry.Expires) == *entry
+	return p, bound(p.unbound(entry.Expires)) == *entry
 }
 
 // Paid is a transfer that a batch holds.
@@ -146,12 +206,11 @@ const (
 	farAhead  = 3 << 30
 )
 
-func (p Paid) entry() chain.Payment {
+func (p Paid) unbound() chain.Payment {
 	short, _ := p.Reference.Short()
-	check := chain.Digest("kestrel/transfer/v1", []chain.Hash{p.Transaction, chain.Hash(p.Reference)})
 	return chain.Payment{
 		From: p.Payer, To: p.To, Amount: p.Amount, Nonce: chain.TransferNonce(p.Count),
-		Expires: binary.BigEndian.Uint64(check[:])&checkBits | farAhead, Reference: short, Signature: pair(p.Reference, p.Transaction),
+		Reference: short, Signature: pair(p.Reference, p.Transaction),
 	}
 }
 
@@ -162,7 +221,7 @@ func ReadTransfer(entry *chain.Payment) (Paid, bool) {
 		return Paid{}, false
 	}
 	p := Paid{chain.Hash(entry.Signature[32:]), entry.From, entry.Nonce - chain.TransferNonce(0), Transfer{entry.To, entry.Amount, Reference(entry.Signature[:])}}
-	return p, p.entry() == *entry
+	return p, bound(p.unbound()) == *entry
 }
 
 // Made reports whether the entry that lies so many places after the transaction's lead holds a transfer.

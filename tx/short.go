@@ -3,7 +3,6 @@ package tx
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 )
@@ -17,7 +16,9 @@ import (
 const (
 	shortStart = len(chain.Hash{}) + len(chain.Signature{})
 	// spelledBytes is the length of every transaction that has a short form.
-	spelledBytes = 311
+	spelledBytes = 315
+	// These are where its envelope has the root, and where its step begins and ends.
+	rootAt, stepAt, stepEnd = 70, 173, 250
 )
 
 // HasShortForm reports whether AppendShort takes the transaction.
@@ -37,8 +38,30 @@ func (t *Signed) AppendShort(buf []byte) []byte {
 	return append(buf, bytes.TrimLeft(transfer.Reference[:], "\x00")...)
 }
 
-// SpellOut returns the bytes that a short form stands for, or nil if it is none. It leaves all other checks to Decode.
-func SpellOut(short []byte, chainID chain.Hash, payer, payee chain.Key) []byte {
+// A Short is a short form, with the accounts that it leaves out.
+type Short struct {
+	Form         []byte
+	Payer, Payee chain.Key
+}
+
+// SpellOut returns the bytes that each short form stands for, or nil for one that is none. It leaves all other checks to Decode.
+func SpellOut(chainID chain.Hash, shorts []Short) [][]byte {
+	all, sound := make([][]byte, len(shorts)), make([][]byte, 0, len(shorts))
+	for i := range shorts {
+		if all[i] = shorts[i].spellWithoutRoot(chainID); all[i] != nil {
+			sound = append(sound, all[i])
+		}
+	}
+	roots := make([]chain.Hash, len(sound))
+	hashEach(roots, stepTag, func(i int) []byte { return sound[i][stepAt:stepEnd] })
+	for i := range sound {
+		copy(sound[i][rootAt:], roots[i][:])
+	}
+	return all
+}
+
+func (s *Short) spellWithoutRoot(chainID chain.Hash) []byte {
+	short := s.Form
 	if len(short) < shortStart {
 		return nil
 	}
@@ -51,17 +74,17 @@ func SpellOut(short []byte, chainID chain.Hash, payer, payee chain.Key) []byte {
 		}
 		numbers[i], rest = n, rest[size:]
 	}
-	transfer := Transfer{To: payee, Amount: numbers[4]}
+	transfer := Transfer{To: s.Payee, Amount: numbers[4]}
 	if len(rest) > len(transfer.Reference) {
 		return nil
 	}
 	copy(transfer.Reference[len(transfer.Reference)-len(rest):], rest)
-	step := (&Step{Transfers: []Transfer{transfer}}).append(make([]byte, 0, 128), 0)
 	date := numbers[0] / 2
 	e := Envelope{
-		Chain: chainID, Payer: Authority{Account: payer, Keyholders: OneKey(payer)}, ID: chain.Hash(short), Date: date, Made: numbers[0]%2 == 1,
-		Root: tagged(stepTag, step), Steps: 1, Total: transfer.Amount, Since: date + numbers[1], Expiry: date + numbers[1] + numbers[2], MaxFee: numbers[3],
+		Chain: chainID, Payer: Authority{Account: s.Payer, Keyholders: OneKey(s.Payer)}, ID: chain.Hash(short), Date: date, Made: numbers[0]%2 == 1,
+		Steps: 1, Total: transfer.Amount, Since: date + numbers[1], Expiry: date + numbers[1] + numbers[2], MaxFee: numbers[3],
 	}
 	signature := Signature{By: e.Payer.Keyholders.Keys[0], Value: chain.Signature(short[len(e.ID):])}
-	return slices.Clip(signature.append(append(e.append(make([]byte, 0, spelledBytes)), step...), 0))
+	step := Step{Transfers: []Transfer{transfer}}
+	return signature.append(step.append(e.append(make([]byte, 0, spelledBytes)), 0), 0)
 }

@@ -292,7 +292,7 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("it takes the room of %d, and has %d bytes of entries", signed.Room(), len(body))
 		}
 		if signed.HasShortForm() {
-			if spelled := tx.SpellOut(signed.AppendShort(nil), signed.Envelope().Chain, signed.Payer(), signed.Transfers()[0].To); !bytes.Equal(spelled, data) {
+			if spelled := throughShortForm(signed); !bytes.Equal(spelled, data) {
 				t.Errorf("its short form stands for %x", spelled)
 			}
 		}
@@ -304,18 +304,36 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func throughShortForm(t *tx.Signed) []byte {
+	return tx.SpellOut(t.Envelope().Chain, []tx.Short{{}, {Form: t.AppendShort(nil), Payer: t.Payer(), Payee: t.Transfers()[0].To}})[1]
+}
+
+func TestEntriesThatAreBoundTogetherAreThoseOfEachAlone(t *testing.T) {
+	var want, got []byte
+	var afterLeads []int
+	for _, v := range slices.Repeat(examples(t), 10) {
+		for i := 1; i < v.signed.Entries(); i++ {
+			afterLeads = append(afterLeads, len(got)/chain.EntrySize+i)
+		}
+		effect := tx.Effect{Payer: tx.Posting{Fee: 3}, Count: uint64(len(got)) + tx.MaxOperations}
+		want, got = v.signed.AppendBody(want, effect), v.signed.AppendUnbound(got, effect)
+	}
+	if tx.Bind(got, afterLeads); !bytes.Equal(got, want) {
+		t.Error("they differ")
+	}
+}
+
 func FuzzShortForm(f *testing.F) {
 	for _, signed := range []*tx.Signed{
 		payer.Pay("a", since, longOne), payer.PayMade("a", since, toBob), payer.PayDated("a", since+9, since, tx.Transfer{To: bob.Public()}),
 	} {
-		short := signed.AppendShort(nil)
-		if !signed.HasShortForm() || !bytes.Equal(tx.SpellOut(short, chainID, signed.Payer(), signed.Transfers()[0].To), signed.Bytes()) {
+		if !signed.HasShortForm() || !bytes.Equal(throughShortForm(signed), signed.Bytes()) {
 			f.Errorf("%x does not survive its short form", signed.Bytes())
 		}
-		f.Add(short)
+		f.Add(signed.AppendShort(nil))
 	}
 	f.Fuzz(func(t *testing.T, short []byte) {
-		if signed, err := tx.Decode(chainID, tx.SpellOut(short, chainID, ann.Public(), bob.Public())); err == nil && !signed.HasShortForm() {
+		if signed, err := tx.Decode(chainID, tx.SpellOut(chainID, []tx.Short{{Form: short, Payer: ann.Public(), Payee: bob.Public()}})[0]); err == nil && !signed.HasShortForm() {
 			t.Errorf("it stands for %x", signed.Bytes())
 		}
 	})
@@ -365,12 +383,4 @@ func BenchmarkDecodeMany(b *testing.B) {
 		tx.DecodeAll(chainID, all, func(_ int, _ *tx.Signed, err error) { must.Do(err) })
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/transaction")
-}
-
-func BenchmarkSpellOut(b *testing.B) {
-	short := payer.PayMade("a", since, toBob).AppendShort(nil)
-	b.ReportAllocs()
-	for b.Loop() {
-		tx.SpellOut(short, chainID, chain.Key{1}, chain.Key{2})
-	}
 }

@@ -35,12 +35,12 @@ func (a *Ahead) Grow(middle []byte) {
 	})
 }
 
-// Append is the log's Append of three parts, and writes only what Grow has not.
-func (a *Ahead) Append(start, middle, end []byte) (Ref, error) {
-	if len(start) != a.startBytes {
+// Append is the log's Append of a start, the middle and any further parts. It writes only what Grow has not.
+func (a *Ahead) Append(parts ...[]byte) (Ref, error) {
+	if len(parts[0]) != a.startBytes {
 		panic("reclog: a record's start does not fit the room left for it")
 	}
-	return a.log.append(a, [][]byte{start, middle, end})
+	return a.log.append(a, parts)
 }
 
 // makeWayFor readies the log's end for a record, of which a, unless it is nil, may have written some.

@@ -29,8 +29,13 @@ func Offset(entries int) int { return 4 * (groupsOf(entries) + 1) }
 
 // Append adds the form of a batch that has transactions.
 func Append(buf []byte, batch *chain.Batch) []byte {
+	return append(AppendOffsets(buf, batch), batch.Attached...)
+}
+
+// AppendOffsets adds all of the form but the batch's Attached.
+func AppendOffsets(buf []byte, batch *chain.Batch) []byte {
 	first, rest := len(buf), batch.Attached
-	buf = slices.Grow(buf, Offset(batch.Len())+len(rest))
+	buf = slices.Grow(buf, Offset(batch.Len()))
 	markThrough := func(group int) {
 		for len(buf) <= first+4*group {
 			buf = binary.BigEndian.AppendUint32(buf, uint32(len(batch.Attached)-len(rest)))
@@ -41,7 +46,7 @@ func Append(buf []byte, batch *chain.Batch) []byte {
 		_, rest = chain.CutAttached(rest)
 	}
 	markThrough(groupsOf(batch.Len()))
-	return append(buf, batch.Attached...)
+	return buf
 }
 
 // A Reader returns some bytes of a form.

@@ -122,7 +122,7 @@ func PackedAlone(packed []byte) bool {
 	r := compactReader{rest: packed, chainID: new(chain.Hash)}
 	room := r.number()
 	r.readOne(0, new(chain.Payment), new(Places))
-	return room <= chain.MaxRoom && len(r.carried) == 1 && r.end() == nil && len(packed) <= chain.MaxRoom*MaxCompactBytes
+	return room <= chain.MaxRoom && len(r.short)+len(r.whole) == 1 && r.end() == nil && len(packed) <= chain.MaxRoom*MaxCompactBytes
 }
 
 // Unpack reads what Pack wrote, unless that takes more room than limit.
@@ -225,16 +225,13 @@ type compactReader struct {
 	// chainID is nil for a body, which has no transactions. extraRoom is what those read so far take beyond one each.
 	chainID   *chain.Hash
 	extraRoom int
-	// carried are the present window's transactions, and spelled is room for their bytes.
-	carried []carried
-	spelled [][]byte
+	// These are the present window's transactions. They wait for their accounts' addresses, and for each other, to be hashed together.
+	whole, short []carried
 }
 
-// A carried transaction waits for its accounts' addresses, and for others to be hashed with.
 type carried struct {
 	index int
 	form  []byte
-	short bool
 }
 
 func (p Packer) newReader(packed []byte, limit, leastBytes int) (r *compactReader, count int, err error) {
@@ -277,44 +274,46 @@ func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
 	return uint32(place)
 }
 
-func (r *compactReader) carry(index int, short bool) {
+func (r *compactReader) carry(list *[]carried, index int) {
 	var form []byte
 	if form, r.rest = chain.CutAttached(r.rest); form == nil {
 		r.fail()
 	}
-	r.carried = append(r.carried, carried{index, form, short})
+	*list = append(*list, carried{index, form})
 }
 
 // makeHandles puts those of the carried transactions in their places in the window.
 func (r *compactReader) makeHandles(payments []chain.Payment) {
-	for _, c := range r.carried {
-		if p := &payments[c.index]; c.short {
-			r.spelled = append(r.spelled, tx.SpellOut(c.form, *r.chainID, p.From, p.To))
-		} else {
-			r.spelled = append(r.spelled, slices.Clone(c.form)) // or one that waits long would keep its whole message in memory
-		}
+	shorts := make([]tx.Short, 0, window/2)
+	for _, c := range r.short {
+		shorts = append(shorts, tx.Short{Form: c.form, Payer: payments[c.index].From, Payee: payments[c.index].To})
 	}
-	tx.DecodeAll(*r.chainID, r.spelled, func(i int, t *tx.Signed, err error) {
+	spelled := tx.SpellOut(*r.chainID, shorts)
+	for _, c := range r.whole {
+		spelled = append(spelled, slices.Clone(c.form)) // or one that waits long would keep its whole message in memory
+	}
+	all := slices.Concat(r.short, r.whole)
+	tx.DecodeAll(*r.chainID, spelled, func(i int, t *tx.Signed, err error) {
 		if err != nil {
 			r.fail()
 			return
 		}
-		payments[r.carried[i].index] = t.Handle()
+		payments[all[i].index] = t.Handle()
 		r.extraRoom += t.Room() - 1
 	})
-	r.carried, r.spelled = r.carried[:0], r.spelled[:0]
+	r.short, r.whole = r.short[:0], r.whole[:0]
 }
 
 func (r *compactReader) readOne(i int, p *chain.Payment, places *Places) {
 	code := r.number()
 	if r.chainID != nil && code == transactionCode {
-		r.carry(i, false)
+		r.carry(&r.whole, i)
 		return
 	}
 	r.results[i], places.from = chain.Result(code%resultCodes), r.place(code/resultCodes, &p.From)
 	places.to = r.place(r.number(), &p.To)
 	if r.chainID != nil && code%resultCodes == shortCode {
-		r.carry(i, true)
+		r.carry(&r.short, i)
 		return
 	}
 	p.Amount, p.Nonce = r.number(), r.number()
@@ -336,7 +335,7 @@ func (r *compactReader) read(payments []chain.Payment, places []Places) int {
 	if r.err == nil && !r.anchored.name(payments, places) && !r.nameLent(payments, places) {
 		r.err = ErrUnknownAccount
 	}
-	if r.err == nil && len(r.carried) > 0 {
+	if r.err == nil && len(r.short)+len(r.whole) > 0 {
 		r.makeHandles(payments)
 	}
 	return len(payments)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"time"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
@@ -153,12 +154,23 @@ func (e *Execution) eachSighted(stretches iter.Seq[*stretch], visit func(w *sigh
 			e.orders.fresh.prefetch(w.known[:len(w.payments)])
 			e.orders.known = w.known
 			for i := range w.payments {
+				fetchTransactions(w.payments[i:])
 				if !visit(w, i) {
 					return
 				}
 			}
 		}
 		t.release()
+	}
+}
+
+// fetchTransactions asks for those that follow soon, which another core has parsed. The second step needs the first's bytes.
+func fetchTransactions(next []chain.Payment) {
+	if len(next) > 6 && next[6].Attached != nil {
+		fetch(unsafe.Pointer(next[6].Attached), int(unsafe.Sizeof(chain.Attachment{})))
+	}
+	if len(next) > 3 && next[3].Attached != nil {
+		fetch(unsafe.Pointer(tx.Of(&next[3])), int(unsafe.Sizeof(tx.Signed{})))
 	}
 }
 

@@ -68,6 +68,5 @@ func (b *Store) MendBatch(id chain.Hash, content []byte) error {
 	if batch.VerifyContent() != nil {
 		return errors.New("the body is another batch's")
 	}
-	start, body, sums := encodeRecord(batch)
-	return b.batches.log.Rewrite(stored.record, start, body, sums)
+	return b.batches.log.Rewrite(stored.record, encodeRecord(batch)...)
 }

@@ -158,7 +158,7 @@ func (s *batchStore) write(batch *chain.Batch, record *reclog.Ahead) (storedBatc
 	s.unlistedFrom.Store(s.filling)
 	s.groups.put(batch)
 	s.isolateIfLarge(batch.Body)
-	ref, err := record.Append(encodeRecord(batch))
+	ref, err := record.Append(encodeRecord(batch)...)
 	return storedBatch{batch.Header, ref}, err
 }
 

@@ -243,10 +243,10 @@ func FuzzFiles(f *testing.F) {
 
 func FuzzRecord(f *testing.F) {
 	w := newWorld(f, 3, 1)
-	f.Add(slices.Concat(encodeRecord(w.child(w.root).Batch)))
+	f.Add(slices.Concat(encodeRecord(w.child(w.root).Batch)...))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		if batch, err := decodeRecord(record); err == nil {
-			if start, body, _ := encodeRecord(batch); !bytes.HasPrefix(record, slices.Concat(start, body)) {
+			if !bytes.HasPrefix(record, slices.Concat(encodeRecord(batch)[:2]...)) {
 				t.Fatal("the batch does not encode as it was read")
 			}
 		}

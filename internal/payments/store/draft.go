@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -155,26 +154,30 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 		return
 	}
 	t := tx.Of(p)
-	d.body, d.ids = t.AppendBody(d.body, d.execution.Effect()), append(d.ids, t.ID())
+	d.body, d.ids = t.AppendUnbound(d.body, d.execution.Effect()), append(d.ids, t.ID())
 	for range t.Entries() - 1 {
 		d.unhashed, d.ids = append(d.unhashed, d.Len()), append(d.ids, chain.Hash{})
 	}
 	d.transactions = append(d.transactions, t)
 }
 
-// hashEntries fills in the IDs of transactions' entries. Many together use all the lanes and cores, and one transaction's would use neither.
+// hashEntries binds transactions' entries and fills in their IDs. Many together use all the lanes and cores, and one transaction's would use neither.
 func (d *Draft) hashEntries() {
-	if len(d.unhashed) > 0 {
-		chain.FillEntryIDs(d.ids, d.transactions[0].Envelope().Chain, d.body, d.unhashed)
-		d.unhashed = d.unhashed[:0]
-	}
+	const inCache = 128
+	cores.Split(len(d.unhashed), func(from, to int) {
+		for some := range slices.Chunk(d.unhashed[from:to], inCache) {
+			tx.Bind(d.body, some)
+			chain.FillEntryIDs(d.ids, d.store.chainID, d.body, some)
+		}
+	})
+	d.unhashed = d.unhashed[:0]
 }
 
 // attached copies the transactions' bytes only once, since a list that grew would copy them five times.
 func (d *Draft) attached() (all []byte) {
 	size := 0
 	for _, t := range d.transactions {
-		size += binary.MaxVarintLen16 + len(t.Bytes())
+		size += chain.AttachedSize(t.Bytes())
 	}
 	all = slices.Grow(all, size)
 	for _, t := range d.transactions {

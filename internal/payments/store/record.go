@@ -50,21 +50,27 @@ func groupSum(id chain.Hash, group int, entries []byte) uint32 {
 	return crc32.Update(binary.BigEndian.Uint32(id[:])+uint32(group), castagnoli, entries)
 }
 
-// encodeRecord returns the parts of a batch's record.
-func encodeRecord(batch *chain.Batch) (start, body, sums []byte) {
+// encodeRecord returns the parts of a batch's record, of which the second is the body.
+func encodeRecord(batch *chain.Batch) [][]byte {
+	if len(batch.Attached) == 0 {
+		return [][]byte{appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, groupSums(batch)}
+	}
+	var sums, offsets []byte
+	cores.Beside(batch.Len() >= leastBeside, func() { offsets = attached.AppendOffsets(nil, batch) }, func() { sums = groupSums(batch) })
+	return [][]byte{appendHeader([]byte{attachedVersion}, &batch.Header), batch.Body, append(sums, offsets...), batch.Attached}
+}
+
+func groupSums(batch *chain.Batch) []byte {
 	id := batch.Header.ID()
 	groups := (len(batch.Body) + groupBytes - 1) / groupBytes
-	sums = make([]byte, 4*groups)
+	sums := make([]byte, 4*groups)
 	cores.Split(groups, func(from, to int) {
 		for entries := range slices.Chunk(batch.Body[from*groupBytes:min(to*groupBytes, len(batch.Body))], groupBytes) {
 			binary.BigEndian.PutUint32(sums[4*from:], groupSum(id, from, entries))
 			from++
 		}
 	})
-	if len(batch.Attached) == 0 {
-		return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
-	}
-	return appendHeader([]byte{attachedVersion}, &batch.Header), batch.Body, attached.Append(sums, batch)
+	return sums
 }
 
 // plainLength is where the checksums end in the record of so many entries.
