@@ -276,7 +276,8 @@ func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
 
 func (r *compactReader) carry(list *[]carried, index int) {
 	var form []byte
-	if form, r.rest = chain.CutAttached(r.rest); form == nil {
+	form, r.rest = chain.CutAttached(r.rest)
+	if form == nil {
 		r.fail()
 	}
 	*list = append(*list, carried{index, form})

@@ -81,7 +81,8 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 			return flawIfDamage(err)
 		}
 		written := b.snapshots.newest()
-		if room.Free -= written.bodyBytes; written.Changes == nil {
+		room.Free -= written.bodyBytes
+		if written.Changes == nil {
 			room.Ample -= written.bodyBytes
 		}
 		if !written.served() {
