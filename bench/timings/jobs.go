@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -80,4 +82,22 @@ func (r *run) jobs(inGo bool) {
 		must.Get(board.PayRequest(ctx, request, client.Final))
 		return c.AwaitRequest(ctx, request)
 	})
+}
+
+func (r *run) jobsInNode() {
+	seed := func(wallet int) string { return fmt.Sprintf("%x", keys.TestWallet(r.manifest.Family, wallet).Seed()) }
+	printed := r.output("node", "bench/timings/jobs.mjs", r.genesis(), r.manifest.Anchor.API, strings.Join(r.nodes(), ","), seed(0), seed(1), fmt.Sprint(jobTimes))
+	r.cpu = 0 // it is that of all the steps together
+	for line := range bytes.Lines(printed) {
+		var step struct {
+			Name string
+			MS   []float64
+		}
+		must.Do(json.Unmarshal(line, &step))
+		var took []time.Duration
+		for _, ms := range step.MS {
+			took = append(took, time.Duration(ms*float64(time.Millisecond)))
+		}
+		r.note(step.Name, took)
+	}
 }

@@ -29,7 +29,7 @@ var (
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
 	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
-	jobs   = flag.Bool("jobs", false, "time only the jobs of keyholders and grants, by commands and in Go")
+	jobs   = flag.Bool("jobs", false, "time only the jobs of keyholders and grants, by commands, in Go and in TypeScript, whose client must be built")
 	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; follower pays in Go through one, new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
 )
 
@@ -56,11 +56,11 @@ func main() {
 	defer stop()
 	t, heads := &table{cells: map[string][]string{}}, strings.Split(cmp.Or(*rows, *sizes), ",")
 	if *jobs {
-		heads = []string{"The command line", "Go"}
+		heads = []string{"The command line", "Go", "TypeScript"}
 	}
 	for i, head := range heads {
 		if r := (&run{ctx: ctx, wallets: "10", table: t}); *jobs {
-			r.onDevnet(func() { r.jobs(head == "Go") })
+			r.onDevnet([]func(){func() { r.jobs(false) }, func() { r.jobs(true) }, r.jobsInNode}[i])
 			continue
 		}
 		r, size := &run{ctx: ctx, wallets: head, table: t}, must.Get(strconv.Atoi(head))
@@ -138,6 +138,10 @@ func (r *run) time(name string, times int, f func(i int)) {
 		f(i)
 		took[i] = time.Since(began)
 	}
+	r.note(name, took)
+}
+
+func (r *run) note(name string, took []time.Duration) {
 	slices.Sort(took)
 	cell := milliseconds(took[len(took)/2])
 	if len(took) > 1 {
@@ -147,7 +151,7 @@ func (r *run) time(name string, times int, f func(i int)) {
 		r.table.names = append(r.table.names, name)
 	}
 	r.table.cells[name] = append(r.table.cells[name], cell)
-	log.Printf("%s wallets: %s: %s ms, and %s ms of the command's CPU", r.wallets, name, cell, milliseconds(r.cpu/time.Duration(times)))
+	log.Printf("%s wallets: %s: %s ms, and %s ms of the command's CPU", r.wallets, name, cell, milliseconds(r.cpu/time.Duration(len(took))))
 }
 
 func milliseconds(d time.Duration) string {
