@@ -44,13 +44,15 @@ export async function awaitRequest(
   signal: AbortSignal,
 ): Promise<Proven> {
   termsOfRequest(request, chain.genesis.chainID);
-  let [cursor, older] = [undefined as string | undefined, undefined as Proven | undefined];
-  for (let more = true; more && !older; ) {
+  const isRecent = ({ place }: Proven) => !place || place.time >= Number(request.made) - clockSlackMs;
+  let [cursor, newest, first]: [string?, Proven?, Proven?] = [];
+  for (let more = true; more; ) {
     const page = await history({ cursor, newestFirst: true });
-    older = page.rows.find(({ place }) => place && place.time < Number(request.made) - clockSlackMs);
-    [cursor, more] = [page.next, page.more];
+    for (const row of page.rows.filter(isRecent)) first = (await pays(chain, row, request, signal)) ?? first;
+    [cursor, more, newest] = [page.next, page.more && page.rows.every(isRecent), newest ?? page.rows[0]];
   }
-  for (cursor = older && cursorOf(older); ; ) {
+  if (first) return first;
+  for (cursor = newest && cursorOf(newest); ; ) {
     const page = await history({ cursor, limit: 1000 });
     for (const row of page.rows) {
       const paid = await pays(chain, row, request, signal);

@@ -236,6 +236,7 @@ func TestTheManualsJobs(t *testing.T) {
 		j.want(`client.history(seller.address).then(({rows}) => Promise.all(rows.map((row) => client.pays(row, next)))).then((all) => all.map(Boolean))`, "false,false")
 		j.wantError(`buyers.payRequest(next)`, "KeyReused", "other terms")
 		j.want(`Promise.all([client.awaitRequest(next), new Wallet(client, signerOf("`+seedOf(5)+`")).payRequest(next)]).then(([a, b]) => a.id === b.id)`, "true")
+		j.want(`new Wallet(client, signerOf("`+seedOf(5)+`")).payRequest(request).then(() => client.awaitRequest(request)).then((first) => first.id === paid.id)`, "true")
 		j.wantError(`buyers.payRequest({...next, id: "old", made: new Date(1e12), expires: new Date(1e12)})`, "Expired", "is not paid")
 		j.wantError(`buyers.payRequest({...next, chain: buyer.address})`, "RangeError", "is for the chain")
 	})
