@@ -19,6 +19,8 @@ type cores struct {
 	owed time.Duration
 	// used is all the work so far.
 	used time.Duration
+	// executed are the batches that they have been charged for, if the ledger waits.
+	executed map[chain.BatchRef]bool
 }
 
 // charge gives the cores work.
@@ -41,6 +43,21 @@ func (p *process) chargeChecks() time.Duration {
 		return 0
 	}
 	return p.cores.busyUntil.Sub(p.w.now)
+}
+
+// chargeNewBatches returns how long the batches that the present job has stored keep it from ending.
+func (p *process) chargeNewBatches() (wait time.Duration) {
+	if !p.w.plan.ledgerWaits || p.syncs == 0 {
+		return 0
+	}
+	for _, batch := range p.store.Stored() {
+		if c := &p.cores; !c.executed[batch.Ref()] {
+			c.executed[batch.Ref()] = true
+			p.charge(int(batch.Count), p.w.plan.paymentTime)
+			wait = c.busyUntil.Sub(p.w.now)
+		}
+	}
+	return wait
 }
 
 // chargeMessage is for one that is sent or received.

@@ -62,6 +62,8 @@ type plan struct {
 	paymentGap       time.Duration
 	// A node's cores take these times to check a signature, to execute a payment, and to send or receive.
 	signatureTime, paymentTime, messageTime, kilobyteTime time.Duration
+	// ledgerWaits has the job that stores a batch last until its payments have had their time, as a vote then does.
+	ledgerWaits bool
 	// uplinkRate is the bytes that a node can send in a second, or 0 for any number.
 	uplinkRate int
 	// bulky gives files and indexes their real sizes, for a run with many payments.

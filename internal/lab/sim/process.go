@@ -75,7 +75,7 @@ type lane []func() func()
 const never = chain.Time(math.MaxInt64)
 
 func newProcess(n *node) *process {
-	return &process{node: n, challenge: n.w.dice.hash(), links: make([]*process, len(n.w.nodes)), wake: never}
+	return &process{node: n, challenge: n.w.dice.hash(), links: make([]*process, len(n.w.nodes)), wake: never, cores: cores{executed: map[chain.BatchRef]bool{}}}
 }
 
 func (p *process) alive() bool { return p.process == p }
@@ -292,7 +292,7 @@ func (p *process) runJob(job func() func(), then func()) {
 			}
 			then()
 		}
-		switch wait := p.chargeChecks() + time.Duration(p.syncs)*p.syncTime; {
+		switch wait := max(p.chargeChecks(), p.chargeNewBatches()) + time.Duration(p.syncs)*p.syncTime; {
 		case wait > 0:
 			p.later(wait, finish)
 		case p.w.dice.chance(0.25):

@@ -47,7 +47,9 @@ func (o *watch) Stored(batch *chain.Batch) {
 		o.p.w.counts["batch executed on a borrowed state"]++
 	}
 	o.p.w.model.bodies[id] = batch
-	o.p.charge(batch.Len(), o.p.w.plan.paymentTime)
+	if !o.p.w.plan.ledgerWaits {
+		o.p.charge(batch.Len(), o.p.w.plan.paymentTime)
+	}
 	if o.judged() {
 		o.p.w.model.batch(id)
 	}
