@@ -47,6 +47,9 @@ type account struct {
 	claimedAt, overdrawnTo chain.Time
 	// movedAt is when a batch last took from a run of its, and movedTo when the newest such run came.
 	movedAt, movedTo chain.Time
+	// paid is about twice what a batch takes from its runs, since each that does halves it first. The last followed paidAfter.
+	paid      int
+	paidAfter uint64
 }
 
 func (c *credit) batch() float64 { return float64(max(c.maxBatch(), 4*leastBatch)) }

@@ -123,8 +123,15 @@ func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
 	return n.owners[key]
 }
 
-// firstTrust is what an owner has at the start of a turn.
-func (r *Runs) firstTrust(owner chain.Key) int { return leastTrust + int(r.credit.base(owner))/16 }
+// firstTrust is what an owner has at the start of a turn. Its runs in the last batches count as confirmed ones do. Otherwise,
+// where it cuts one for each block, none would be confirmed in time to earn trust, and a large one would always wait a block.
+func (r *Runs) firstTrust(owner chain.Key) int {
+	trust := leastTrust + int(r.credit.base(owner))/16
+	if a := r.credit.accounts[owner]; a != nil && r.credit.isRecent(a.movedAt) {
+		trust += trustEarned * a.paid / 2
+	}
+	return trust
+}
 
 // trusts reports that a run may be named unconfirmed, since waiting would cost every block a hop.
 // An owner earns trust with its confirmed runs, so one that shows its runs to the proposer alone gets little.

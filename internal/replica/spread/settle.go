@@ -154,6 +154,10 @@ func (r *Runs) noteEntered(held *run, count int) {
 	if count > 0 && held.live {
 		a := r.credit.of(held.origin)
 		a.movedAt, a.movedTo = r.Clock.Now(), max(a.movedTo, held.arrived)
+		if a.paidAfter != r.tip.Seq {
+			a.paid, a.paidAfter = a.paid/2, r.tip.Seq
+		}
+		a.paid += count
 		r.newestEntered = max(r.newestEntered, held.arrived)
 	}
 }
