@@ -55,10 +55,16 @@ func (s *Streamer) giveUpAhead(t *streamTurn) {
 
 // newLineup allows for the parent's payments, if those are still among the offers.
 func (s *Streamer) newLineup(batch Batch, ration ledger.Ration) *pool.Lineup {
+	most := min(batch.Limit, s.mostSpelled(batch.FailedRounds))
+	budget, binds := s.runs.traffic.offerBudget(batch.Parent, batch.Time)
 	if batch.Entered != nil {
 		ration.Overdrafts, ration.Openings = 2*ration.Overdrafts, 2*ration.Openings
+		budget += int(s.Chain.Batch(batch.Parent.ID).Header.Count)
 	}
-	return s.Pool.NewLineup(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
+	if binds {
+		most = min(most, budget)
+	}
+	return s.Pool.NewLineup(batch.Time, most, ration)
 }
 
 // withoutEntered only saves bytes and checks, since voters skip what has entered. The lineup needed those payments, for their senders' later ones.

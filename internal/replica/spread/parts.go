@@ -121,8 +121,11 @@ func (r *Receiver) addPart(announced *wire.Part) *stream {
 
 // addOwnPart takes a part that this node has made, and so has checked.
 func (r *Receiver) addOwnPart(announced *wire.Part, step *pack.Step, spelled ledger.Lot, runs []namedRun) {
-	p := r.addPart(announced).parts[announced.Index]
+	s := r.addPart(announced)
+	p := s.parts[announced.Index]
 	p.step, p.spelled, p.runs, p.done = step, spelled, runs, true
+	s.spelled += spelled.Room()
+	r.runs.traffic.noteSpelled(step, s.spelled)
 }
 
 func (r *Receiver) openPart(s *stream, p *part) Job {
@@ -156,6 +159,7 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 			}
 			p.step, p.spelled, p.unchecked, p.runs = step, spelled, unchecked, make([]namedRun, len(step.Picks))
 			p.pullAt = r.Clock.Now().Add(runPatience)
+			r.runs.traffic.noteSpelled(step, s.spelled)
 			for i := range step.Picks {
 				p.unfound = append(p.unfound, i)
 			}

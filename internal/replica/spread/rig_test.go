@@ -62,7 +62,7 @@ func (r *rig) FirstUp(h chain.Height, _ chain.Round) chain.Key { return peerstes
 
 func (r *rig) Level() bool { return true }
 
-func (r *rig) Interval() time.Duration { return time.Second }
+func (r *rig) Interval() time.Duration { return r.cfg.Genesis.BlockInterval }
 
 func (r *rig) Proposes(key chain.Key, at chain.Position) bool {
 	return at.Height >= r.Present().Height && key == r.FirstUp(at.Height, 0)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/pack"
 )
 
 const (
@@ -18,6 +19,8 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
+	// overflowedAt is when offers last outgrew their budget, and so went to the owners.
+	overflowedAt chain.Time
 	// lagging says that the last batch left runs waiting which were old enough to be confirmed.
 	lagging bool
 	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
@@ -54,9 +57,27 @@ func (o *Owner) NoteHold() { o.runs.traffic.busy, o.runs.traffic.busyAt = true, 
 // isFull reports that a batch had no room to spare.
 func (c *Config) isFull(count int) bool { return count > c.maxBatch()*3/4 }
 
+// offerBudget is how many offers a quiet chain's batch may take among quick blocks: just enough to make the chain busy.
+// So a stall's backlog fits, and a rush holds up no block. See journal/sudden-load.md.
+func (t *traffic) offerBudget(parent chain.BatchRef, dated chain.Time) (most int, binds bool) {
+	if t.isBusy() || !isQuick(t.Turns.Interval()) {
+		return 0, false
+	}
+	taken, span := t.lately(parent.ID, dated)
+	return max(int(time.Duration(t.busyFrom())*span/quickTurn)-taken, 0) + t.busyFrom()/8, true
+}
+
+// noteSpelled takes the room of the offers in a batch's parts so far. Their commit would say the same, but they delay it.
+func (t *traffic) noteSpelled(step *pack.Step, room int) {
+	if !t.busy && isQuick(t.Turns.Interval()) && t.Chain.Batch(step.Parent.ID).Known() && t.loadWith(step.Parent.ID, step.Time, room) >= t.busyFrom() {
+		t.busy, t.busyAt, t.overflowedAt = true, t.Clock.Now(), t.Clock.Now()
+	}
+}
+
 // noteBatch is the only way to become quiet, so a stall never turns a busy chain's payments on one proposer.
 func (t *traffic) noteBatch(batch chain.BatchHeader, inRuns int) {
-	count, load := int(batch.Count), t.loadUpTo(batch)
+	count := int(batch.Count)
+	load := t.loadWith(batch.Parent, batch.Time, count)
 	if t.AlwaysBusy || load >= t.busyFrom() || (t.busy && load+inRuns >= t.busyFrom()*3/4) || count >= t.mostSpelled(0)*3/4 || t.isFull(count) {
 		t.busy, t.busyAt = true, t.Clock.Now()
 	} else if t.Clock.Now().Sub(t.busyAt) > staysBusy {
@@ -64,21 +85,25 @@ func (t *traffic) noteBatch(batch chain.BatchHeader, inRuns int) {
 	}
 }
 
-// loadUpTo goes by the rate where blocks are quick, since the size of one batch then shows only how long its height took.
-func (t *traffic) loadUpTo(newest chain.BatchHeader) int {
+// loadWith goes by the rate where blocks are quick, since the size of one batch then shows only how long its height took.
+func (t *traffic) loadWith(parent chain.Hash, dated chain.Time, count int) int {
 	if !isQuick(t.Turns.Interval()) {
-		return int(newest.Count)
+		return count
 	}
-	count, span, batch := 0, time.Duration(0), newest
+	taken, span := t.lately(parent, dated)
+	return int(time.Duration(taken+count) * quickTurn / span)
+}
+
+// lately returns about a quickTurn that ends with a batch, and what those before it took in that time.
+// The time for which the chain rested is left out, or it would hide the rush that ended it.
+func (t *traffic) lately(parent chain.Hash, dated chain.Time) (taken int, span time.Duration) {
+	batch := t.Chain.Batch(parent).Header
 	for range t.Chain.Tempo().In(2 * quickTurn) {
-		count += int(batch.Count)
-		parent := t.Chain.Batch(batch.Parent)
-		if !parent.Known() {
+		before := t.Chain.Batch(batch.Parent).Header
+		if dated.Sub(batch.Time) >= quickTurn || batch.Count == 0 || before.Count == 0 {
 			break
 		}
-		if batch, span = parent.Header, newest.Time.Sub(parent.Header.Time); span >= quickTurn {
-			break
-		}
+		taken, batch = taken+int(batch.Count), before
 	}
-	return int(time.Duration(count) * quickTurn / max(span, quickTurn))
+	return taken, min(max(dated.Sub(batch.Time), quickTurn/4), 4*quickTurn)
 }

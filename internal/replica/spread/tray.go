@@ -76,9 +76,9 @@ func (t *Tray) NextCheck() Job {
 		return nil
 	}
 	t.checking = true
-	parcels := t.take(t.checkAtMost())
+	parcels, wanted := t.take(t.checkAtMost()), t.wanted()
 	return func() func() {
-		lots, done := t.check(parcels, t.unused)
+		lots, done := t.check(parcels, wanted)
 		return func() {
 			t.checking = false
 			t.keep(lots, parcels)
@@ -87,7 +87,21 @@ func (t *Tray) NextCheck() Job {
 	}
 }
 
-func (t *Tray) unused(_ parcel, lot ledger.Lot) ledger.Lot { return t.Pool.Unused(lot) }
+// wanted returns what picks the offers that are worth a check, off the loop.
+func (t *Tray) wanted() func(parcel, ledger.Lot) ledger.Lot {
+	overflowedAt := t.reach.traffic.overflowedAt
+	return func(p parcel, lot ledger.Lot) ledger.Lot {
+		if p.arrived <= overflowedAt {
+			lot = onlyCancels(lot)
+		}
+		return t.Pool.Unused(lot)
+	}
+}
+
+// onlyCancels leaves out the offers that their nodes have since handed to the owners.
+func onlyCancels(lot ledger.Lot) ledger.Lot {
+	return lot.Only(func(i int) bool { return lot.Payments[i].IsVoid() || lot.Payments[i].Kind() == chain.KindStop })
+}
 
 // endTurn lets go of what a turn took. If this node has the next turn too, that one's offers may be among them.
 func (t *Tray) endTurn(turn chain.Position) {
@@ -133,13 +147,17 @@ func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, do
 	var earlier []ledger.Lot
 	for _, o := range t.checked {
 		if o.readIn != turn {
+			for i := 0; o.at <= t.reach.traffic.overflowedAt && i < len(o.lots); i++ {
+				o.lots[i] = onlyCancels(o.lots[i])
+			}
 			earlier, o.readIn = append(earlier, o.lots...), turn
 		}
 	}
-	parcels, wanted := t.take(more), t.unused
+	parcels, unused := t.take(more), t.wanted()
+	wanted := unused
 	if !briefed {
 		t.dropWhere(func(parcel) bool { return true })
-		wanted = func(p parcel, lot ledger.Lot) ledger.Lot { return t.unused(p, onlyOrders([]ledger.Lot{lot})[0]) }
+		wanted = func(p parcel, lot ledger.Lot) ledger.Lot { return unused(p, onlyOrders([]ledger.Lot{lot})[0]) }
 	}
 	return func() ([]ledger.Lot, func()) {
 		lots, done := t.check(parcels, wanted)
