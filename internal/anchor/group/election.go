@@ -162,14 +162,19 @@ func (m *Member) awaitsRequest(from string, msg *pb.Message) bool {
 }
 
 // weighRival backs a member whose pre-vote Raft will grant. Of two that canvass with equal logs, Raft would grant both,
-// so the first by name turns the other away.
+// so the first by name turns the other away. A rival that is turned away has shown that it hears no leader, and that it
+// will grant this member's request. So its own request stands for that grant, which saves half a round trip.
 func (m *Member) weighRival(from string, request *pb.Message) (heeded bool) {
 	status, own := m.node.BasicStatus(), m.compareLog(request.GetLogTerm(), request.GetIndex())
+	canvasses := m.node.election.stance == canvassing && status.RaftState == raft.StatePreCandidate
 	switch {
-	case own > 0 || request.GetTerm() <= status.GetTerm() || m.leader() != "":
-	case own == 0 && m.node.election.stance == canvassing && status.RaftState == raft.StatePreCandidate && m.cfg.Name < from:
+	case request.GetTerm() <= status.GetTerm() || m.leader() != "":
+	case canvasses && (own > 0 || (own == 0 && m.cfg.Name < from)):
+		if request.GetTerm() == status.GetTerm()+1 {
+			m.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: request.From, To: request.To, Term: request.Term})
+		}
 		return false
-	default:
+	case own <= 0:
 		m.back(from)
 	}
 	return true

@@ -76,3 +76,23 @@ func TestAMemberHoldsItsOwnStallAgainstNoOther(t *testing.T) {
 		}
 	}
 }
+
+// It takes 910 ms if the winner waits for an answer to its own request.
+func TestARivalsRequestStandsForItsPreVote(t *testing.T) {
+	t.Parallel()
+	const seeds = 12
+	var total time.Duration
+	for seed := range uint64(seeds) {
+		w := connectedWorld(t, seed)
+		w.run(w.between(0, TickEvery))
+		old, began := w.leader(), w.now
+		old.frozen = true
+		for leader := old; (leader == nil || leader == old) && w.now.Sub(began) < mostPause; leader = w.leader() {
+			w.run(time.Millisecond)
+		}
+		total += w.now.Sub(began)
+	}
+	if mean := total / seeds; mean > 875*time.Millisecond {
+		t.Errorf("an election took %s on average", mean)
+	}
+}
