@@ -55,6 +55,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
 - [fast-blocks](fast-blocks.md): a block as soon as payments wait, what was counted in blocks, and the beats of a busy chain.
 - [failovers-and-returns](failovers-and-returns.md): a load that fed its own overload, why a site's return cost 2 s, and what a lost site still costs.
+- [heirs](heirs.md): what a lost site, a mute one and two that are apart cost, and the proposer that prepares while another is waited for.
 - [silence](silence.md): short waits for a validator that says nothing, in place of short rounds, and probation for one that was away.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.

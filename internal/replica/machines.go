@@ -167,7 +167,7 @@ func (r *Replica) openNetwork() {
 	r.net = network.New(network.Config{
 		ChainID: r.basis.ChainID, Key: r.basis.Key, Verifier: r.basis.Verifier, GatherFrom: r.cfg.GatherFrom, Boot: r.cfg.Boot,
 		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log,
-		SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
+		SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.deliver,
 		Round: func() network.Round {
 			return network.Round{
 				Set: r.Height.Set, Height: r.Height.Number, Number: r.Height.Round(), Began: max(r.Height.Due, r.Height.RoundBegan),

@@ -25,8 +25,14 @@ func (r *Replica) PeerSilent(key chain.Key) {
 	r.Tree.Down(key)
 }
 
-// Receive takes a peer's message. The news that rides along comes first, since it may be what makes sense of the rest.
+// Receive takes a message from a peer's link.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
+	r.net.HearLink(from)
+	r.deliver(from, m)
+}
+
+// deliver also takes one that came through others. The news that rides along comes first, since it may be what makes sense of the rest.
+func (r *Replica) deliver(from chain.Key, m *wire.Message) {
 	p := r.net.Hear(from, m.Status)
 	if p == nil || r.basis.Jobs.Err() != nil {
 		return

@@ -403,3 +403,88 @@ func TestTwoSitesOfASmallSetThatLoseOnlyEachOtherStillPay(t *testing.T) {
 		w.expect(worst <= 2*time.Second, "the worst wait was %s", worst)
 	})
 }
+
+func TestTwoSitesGoThroughAThirdLongBeforeTheirLinksTimeOut(t *testing.T) {
+	t.Parallel()
+	play(t, 3, acrossSites(10, false), func(w *world) {
+		d, heal := w.beginDay(nil), w.setApart(w.site(0), w.site(2))
+		straight := func(n *node) bool { return !n.process.replica.Peers.Get(w.site(2)[0].id).Indirect }
+		w.within(1200*time.Millisecond, "they are heard through others", func() bool { return !slices.ContainsFunc(w.site(0), straight) })
+		found := w.now
+		w.runFor(linkTimeout + 2*time.Second)
+		wait := d.crowd.wait(0.99, found, w.now.Add(-time.Second))
+		w.expect(wait <= 600*time.Millisecond, "payments then waited %s", wait)
+		heal()
+		w.within(time.Second, "they are linked again", func() bool { return straight(w.site(0)[0]) })
+		w.expectNoFailedRound()
+		d.crowd.stopped = true
+	})
+}
+
+func TestALinkThatWasBypassedServesAgainOnceItBringsSomething(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		a, b := w.site(0)[0], w.site(2)[0]
+		d, table := w.beginDay([]*node{a, b}), a.process.replica.Peers
+		heal := w.drop(func(from, to *node, _ *wire.Message) bool { return (from == a && to == b) || (from == b && to == a) })
+		w.within(2*time.Second, "it is heard through others", func() bool { return table.Get(b.id).Indirect })
+		thaw := freeze([]*node{b})
+		w.within(5*time.Second, "it is taken for gone", func() bool { return !table.Get(b.id).Up })
+		heal()
+		thaw()
+		w.within(time.Second, "it serves again", func() bool { return table.Serves(table.Get(b.id)) })
+		d.crowd.stopped = true
+	})
+}
+
+// A node takes a tenth of a second to check what piles up while the proposer is waited for.
+func TestTheHeirOfALostProposerHasItsBatchCheckedBeforeItsRound(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { acrossSites(10, false)(p); p.signatureTime = 150 * time.Microsecond }
+	play(t, 3, shape, func(w *world) {
+		d := w.beginDay(w.site(0))
+		d.crowd.offer(1000, time.Second)
+		w.awaitTurnOf(w.site(0))
+		lost, height, early := w.now, w.model.head().Height+1, false
+		w.untilHealed(w.cut(w.site(0), false, false))
+		w.untilHealed(w.drop(func(from, _ *node, m *wire.Message) bool {
+			early = early || (m.Part != nil && m.Part.Height == height && m.Part.Round > from.process.replica.Height.Round())
+			return false
+		}))
+		w.runFor(2 * time.Second)
+		wait := d.crowd.wait(0.99, lost.Add(-time.Second), lost.Add(time.Second))
+		w.expect(early && wait <= 1100*time.Millisecond, "payments waited %s, and a part went early: %t", wait, early)
+		d.crowd.stopped = true
+	})
+}
+
+func TestASiteIsMissedSoonerThanOneMachineAndHidesNoStall(t *testing.T) {
+	t.Parallel()
+	play(t, 3, acrossSites(10, false), func(w *world) {
+		lost, stalled := w.site(0), w.site(2)[0]
+		d, table := w.beginDay(append(w.site(0), stalled)), w.site(1)[0].process.replica.Peers
+		w.untilHealed(w.cut(lost, false, false))
+		w.within(500*time.Millisecond, "the site is missed", func() bool { return table.MissedPulse(lost[0].id) })
+		w.runFor(time.Second)
+		thaw := freeze([]*node{stalled})
+		w.runFor(350 * time.Millisecond)
+		w.expect(table.Get(stalled.id).Heard < w.now.Add(-250*time.Millisecond) && !table.MissedPulse(stalled.id), "a short stall counted as silence")
+		thaw()
+		d.crowd.stopped = true
+	})
+}
+
+// The lost site's last votes wait at the collectors, since a quorum has gone ahead of them.
+func TestALostSitesSilenceCountsFromBeforeItsLastWordsWaited(t *testing.T) {
+	t.Parallel()
+	slow.NeedsFaultsTag(t)
+	play(t, 3, acrossSites(60, false), func(w *world) {
+		w.runFor(4 * time.Second)
+		d, lost := w.beginDay(w.site(3)), w.site(3)
+		w.untilHealed(w.cut(lost, false, false))
+		w.within(560*time.Millisecond, "all have missed the site", func() bool {
+			return !slices.ContainsFunc(slices.Concat(w.site(0), w.site(1)), func(n *node) bool { return !n.process.replica.Peers.MissedPulse(lost[0].id) })
+		})
+		d.crowd.stopped = true
+	})
+}

@@ -39,7 +39,7 @@ func (g *Gatherer) auditOf(ballot chain.Ballot) *audit {
 	return a
 }
 
-func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sheet) {
+func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sheet) (isQuorum bool) {
 	g.followStakes()
 	stake, counted := chain.Stake(0), make([]bool, len(g.others)+1)
 	for tag := range sheet.Votes {
@@ -52,7 +52,7 @@ func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sh
 		}
 	}
 	if !g.staked.IsQuorum(stake) {
-		return
+		return false
 	}
 	switch a := g.auditOf(sheet.Ballot); {
 	case pair != pairOf(sheet.Position):
@@ -60,6 +60,7 @@ func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sh
 	case !slices.Contains(a.by, collector):
 		a.by = append(a.by, collector)
 	}
+	return true
 }
 
 // noteOtherWay counts against the collectors only if the node had waited long. A liar could always be a moment quicker.

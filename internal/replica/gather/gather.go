@@ -44,8 +44,8 @@ type Config struct {
 	// Status returns this node's.
 	Status  func() *wire.Status
 	SendAll func(links []chain.Key, m *wire.Message)
-	// Deliver takes a validator's own message, which came through a collector. It must not keep the message or its votes.
-	Deliver  func(from chain.Key, m *wire.Message)
+	// Deliver takes a validator's own message, and about how long a collector has held it. It must not keep the message or its votes.
+	Deliver  func(from chain.Key, m *wire.Message, held time.Duration)
 	Complain func(link chain.Key, err error)
 	// Accuse takes two values that a validator has signed at one position.
 	Accuse func(voter chain.Key, first, second chain.Vote)

@@ -75,7 +75,7 @@ func newCluster(sites int, stakes ...chain.Stake) *cluster {
 		n.Gatherer = New(Config{
 			Key: statement.Local(n.key), Verifier: fakeVerifier{&n.checked}, Dice: rand.New(rand.NewPCG(uint64(i), 0)),
 			Clock: &c.clock, Table: peers.New(v.Key, &c.clock, 0), Jobs: c.Runner, Set: func() *chain.Set { return set },
-			Status: n.status, SendAll: n.sendAll, Deliver: n.receive,
+			Status: n.status, SendAll: n.sendAll, Deliver: func(from chain.Key, m *wire.Message, _ time.Duration) { n.receive(from, m) },
 			Accuse:   func(voter chain.Key, _, _ chain.Vote) { n.accused = append(n.accused, voter) },
 			Complain: func(link chain.Key, _ error) { n.complaints = append(n.complaints, link) },
 		})

@@ -29,6 +29,8 @@ type item struct {
 	from, link *validator
 	pair       wire.Pair
 	hasty      bool
+	// held is about how long it has waited for company at the collector.
+	held time.Duration
 	// straight says that the node has had its content from the sender already.
 	straight bool
 	vote     chain.Vote
@@ -83,12 +85,17 @@ func (g *Gatherer) OnCollection(collector chain.Key, m *wire.Collection) {
 		return
 	}
 	it := item{link: link, pair: m.Pair, hasty: m.Hasty}
+	if !m.Hasty {
+		it.held = linger
+	}
 	g.checks.coming = len(m.Bulletins) + len(m.Runs)
 	for _, sheet := range m.Sheets {
 		g.checks.coming += sheet.Len()
 	}
 	for _, sheet := range m.Sheets {
-		g.noteSheet(link, m.Pair, sheet)
+		if g.noteSheet(link, m.Pair, sheet) {
+			it.held = 0
+		}
 		for tag, vote := range sheet.Votes {
 			it.from, it.vote = g.byTag[tag], vote
 			g.take(it)
@@ -254,6 +261,6 @@ func (g *Gatherer) pass(it item, m *wire.Message) {
 	it.from.checked.spend(g.now(), it.units()*checkCost)
 	g.collect(it)
 	if !it.straight {
-		g.cfg.Deliver(it.from.key, m)
+		g.cfg.Deliver(it.from.key, m, it.held)
 	}
 }

@@ -53,7 +53,7 @@ func (g *Gatherer) openRun(it item) {
 	s.runsPosted[it.pair].spend(g.now(), runCost)
 	g.collectRun(it.pair, it.run)
 	if !it.straight {
-		g.cfg.Deliver(it.from.key, wire.About(it.run.Run))
+		g.cfg.Deliver(it.from.key, wire.About(it.run.Run), 0)
 	}
 }
 

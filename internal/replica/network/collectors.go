@@ -62,7 +62,7 @@ func (n *Network) SendShare(m *wire.Message) {
 // as when two sites lose only each other. It would otherwise count as gone for a moment, and its turn be voted down.
 func (n *Network) Silent(key chain.Key) {
 	p := n.peers[key]
-	if p == nil || !p.Up || !n.wanted[key] || !n.Gatherer.InUse() || n.now().Sub(p.Heard) > 2*n.Gatherer.Heartbeat() {
+	if p == nil || !p.Up || p.bypassed || !n.wanted[key] || !n.Gatherer.InUse() || n.now().Sub(p.Heard) > 2*n.Gatherer.Heartbeat() {
 		n.Down(key)
 		return
 	}
@@ -73,7 +73,7 @@ func (n *Network) Silent(key chain.Key) {
 }
 
 // deliverCollected also brings back a validator whose link has ended in another way.
-func (n *Network) deliverCollected(from chain.Key, m *wire.Message) {
+func (n *Network) deliverCollected(from chain.Key, m *wire.Message, held time.Duration) {
 	p := n.Peer(from)
 	if m.Status != nil && (!p.Up || p.Indirect) && n.overlay.HeardOf(n.now(), from, lastWords) {
 		n.up(from, true)
@@ -81,7 +81,7 @@ func (n *Network) deliverCollected(from chain.Key, m *wire.Message) {
 	if !p.Up {
 		n.cfg.Count(p, m.Votes)
 	}
-	n.cfg.Deliver(from, m)
+	n.cfg.Table.HearAsOf(p.Peer, held, func() { n.cfg.Deliver(from, m) })
 }
 
 // reliesOnEnvelopes reports that a stall may be their fault.

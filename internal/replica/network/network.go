@@ -213,7 +213,7 @@ func (n *Network) FollowSets() {
 	}
 	n.cfg.Table.Follow(sets...)
 	n.joining = sets[0].Has(n.self)
-	maps.DeleteFunc(n.peers, func(key chain.Key, p *Peer) bool { return !p.Up && !n.wanted[key] })
+	maps.DeleteFunc(n.peers, func(key chain.Key, p *Peer) bool { return !p.Up && !p.bypassed && !n.wanted[key] })
 }
 
 // Member reports that peers keep links to this node.
@@ -224,12 +224,14 @@ func (n *Network) Joining() bool { return n.joining }
 
 // Step does what is due for messages that go through others. stalled says that blocks are late.
 func (n *Network) Step(stalled bool) {
+	n.bypassSilentLinks()
 	n.drop(n.overlay.Tick(n.now(), stalled && n.reliesOnEnvelopes()))
 	n.stepGatherer()
 }
 
 // Up notes a new link.
 func (n *Network) Up(key chain.Key) {
+	n.Peer(key).bypassed = false
 	n.overlay.LinkUp(n.now(), key)
 	n.Gatherer.LinkUp(key)
 	n.up(key, false)
@@ -248,6 +250,12 @@ func (n *Network) up(key chain.Key, indirect bool) {
 
 // Down notes a lost link.
 func (n *Network) Down(key chain.Key) {
+	if !n.outlivesLink(key) {
+		n.down(key)
+	}
+}
+
+func (n *Network) down(key chain.Key) {
 	n.overlay.LinkDown(n.now(), key)
 	n.Gatherer.LinkDown(key)
 	p := n.peers[key]
@@ -256,13 +264,13 @@ func (n *Network) Down(key chain.Key) {
 	}
 	n.cfg.Table.Down(key)
 	n.connected = slices.DeleteFunc(n.connected, func(other *Peer) bool { return other == p })
-	if p.Guest() {
+	if p.Guest() && !p.bypassed {
 		delete(n.peers, key)
 	}
 }
 
 func (n *Network) drop(lost []chain.Key) {
 	for _, key := range lost {
-		n.Down(key)
+		n.down(key)
 	}
 }

@@ -17,6 +17,8 @@ type Peer struct {
 	// Early holds votes for a height that this node has not reached.
 	Early      []chain.Vote
 	complained chain.Time
+	// bypassed says that it has a link which the overlay takes for lost.
+	bypassed bool
 }
 
 func (p *Peer) follows() bool { return p.Status.InTree && p.Guest() }

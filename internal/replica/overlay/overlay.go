@@ -68,6 +68,8 @@ type Overlay struct {
 
 	stamp             wire.Stamp
 	probed, sentToAll chain.Time
+	// searchUntil is when the last Bypass stops bringing extra probes.
+	searchUntil chain.Time
 	// alarm is how far the way has been widened, last at raised. The chain last stood still at stalled.
 	alarm           int
 	raised, stalled chain.Time
@@ -158,6 +160,14 @@ func (o *Overlay) LinkDown(now chain.Time, key chain.Key) {
 	o.links = slices.DeleteFunc(o.links, func(other chain.Key) bool { return other == key })
 	if v := o.find(key); v != nil {
 		v.unlinkedAt, o.unlinked = now, append(o.unlinked, v)
+	}
+}
+
+// Bypass is LinkDown for a link that has fallen silent. It gets no grace, and every status goes as a probe for a while.
+func (o *Overlay) Bypass(now chain.Time, key chain.Key) {
+	o.LinkDown(now, key)
+	if v := o.find(key); v != nil {
+		v.unlinkedAt, o.searchUntil = 0, now.Add(probeEvery)
 	}
 }
 

@@ -51,7 +51,7 @@ func (o *Overlay) BroadcastWhere(now chain.Time, m *wire.Message, wants func(cha
 		return nil
 	}
 	if !o.anyIndirect() {
-		if m.Status == nil || now.Sub(o.probed) < probeEvery>>min(o.alarm, 2) {
+		if m.Status == nil || (now >= o.searchUntil && now.Sub(o.probed) < probeEvery>>min(o.alarm, 2)) {
 			return nil
 		}
 		o.probed, m = now, wire.News{Status: m.Status, Votes: m.Votes}.Alone()

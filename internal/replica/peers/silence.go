@@ -37,6 +37,8 @@ type silence struct {
 	wait patience.Wait
 	// missedAt is when it was found silent, or 0 if it has been heard since. It may count as silent until heldUntil even so.
 	missedAt, heldUntil chain.Time
+	// overdue says that its pulse is late, though not yet by more than a stall explains.
+	overdue bool
 }
 
 func newSilence() silence {
@@ -61,6 +63,10 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 	age := func(heard chain.Time) time.Duration { return now.Sub(max(heard, l.since)) }
 	usual, pulse := age(t.heardSince(set, isMostOf(set))), t.Pulse(set)
 	l.alone = age(t.heardSince(set, func(heard chain.Stake) bool { return !set.IsQuorum(set.Total() - heard) })) >= pulse+stallMargin
+	var haste time.Duration
+	if t.fellSilentTogether(set, func(p *Peer) bool { return age(p.Heard) >= pulse+stallMargin/2 }) {
+		haste = stallMargin / 2
+	}
 	for _, p := range t.Seats(set) {
 		if p == nil || !p.Up || p.Indirect {
 			continue
@@ -69,13 +75,26 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 		if p.Status.Slow && s.wait.Limit() > pulse+stallMargin && t.Excused(set, p.Key) {
 			s.wait.ForgetAlarms() // they were not false, since the others missed it too
 		}
-		s.wait.Least = pulse
-		if s.missedAt == 0 && age(p.Heard) >= max(s.wait.Limit(), usual+pulse) {
+		s.wait.Least, s.overdue = pulse, s.overdue || age(p.Heard) >= max(pulse, usual)+pulse/2
+		if s.missedAt == 0 && age(p.Heard) >= max(s.wait.Limit()-haste, usual+pulse) {
 			s.missedAt = now
 			l.missed++
 		}
 		s.wait.Observe(usual)
 	}
+}
+
+// fellSilentTogether reports that too many have just stopped for stalls to explain it, since machines stall one by one.
+func (t *Table) fellSilentTogether(set *chain.Set, stopped func(*Peer) bool) bool {
+	count := 0
+	stake := t.StakeOf(set, func(p *Peer) bool {
+		justNow := p.Up && !p.Indirect && stopped(p) && (p.silence.missedAt == 0 || t.clock.Now().Sub(p.silence.missedAt) < Pulse)
+		if justNow {
+			count++
+		}
+		return justNow
+	})
+	return count >= 3 && stake >= set.Total()/5
 }
 
 // heardSince returns the latest time since which enough stake has been heard.
@@ -100,7 +119,20 @@ func (t *Table) hear(p *Peer) {
 			s.heldUntil = now.Add(s.wait.Limit())
 		}
 	}
-	p.Heard, s.missedAt = now, 0
+	p.Heard, s.missedAt, s.overdue = now, 0, false
+}
+
+// HearAsOf runs hear, which takes a word that has waited on its way. That shows only that its sender was alive before the wait.
+func (t *Table) HearAsOf(p *Peer, waited time.Duration, hear func()) {
+	before := p.Heard
+	hear()
+	p.Heard = max(before, p.Heard.Add(-waited))
+}
+
+// Overdue reports that a validator may be about to miss its pulse. That is cause to prepare, and none to vote against it.
+func (t *Table) Overdue(key chain.Key) bool {
+	p := t.byKey[key]
+	return p != nil && p.silence.overdue
 }
 
 // Alone reports that a whole quorum has just missed its pulse, so that the chain could be going on without this node.

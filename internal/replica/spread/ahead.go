@@ -14,11 +14,15 @@ func firstAfter(at chain.Position) chain.Position {
 	return chain.Position{Fork: at.Fork, Height: at.Height + 1, Step: chain.Propose}
 }
 
-// MayCutAhead reports that the next height's batch would be a few offers. Runs can't be named until the parent has settled them.
+// MayCutAhead reports that the next height's batch would be a few offers.
 func (s *Streamer) MayCutAhead() bool {
 	next := firstAfter(s.Turns.Present())
-	return !s.busy && (s.ahead == nil || s.ahead.at != next) && len(s.runs.live) == 0 && !s.runs.traffic.isBusy() &&
-		!s.Pool.Paused() && !s.behind() && !s.tray.checking && s.tray.waiting+s.tray.unread(next) > 0
+	return (s.ahead == nil || s.ahead.at != next) && s.mayGoAhead() && s.tray.waiting+s.tray.unread(next) > 0
+}
+
+// mayGoAhead is only for offers. Runs can't be named until the parent has settled them, and need no more checks.
+func (s *Streamer) mayGoAhead() bool {
+	return !s.busy && len(s.runs.live) == 0 && !s.runs.traffic.isBusy() && !s.Pool.Paused() && !s.behind() && !s.tray.checking
 }
 
 // CutAhead returns the job that makes the next height's batch as one part, unless it would be empty. The ledger's head must be at the parent's parent.
@@ -33,14 +37,15 @@ func (s *Streamer) WentAhead() bool { return s.present().cutAfter != chain.Batch
 // begin returns the turn at a position, which may have been cut ahead.
 func (s *Streamer) begin(at chain.Position) *streamTurn {
 	fresh, ahead := &streamTurn{naming: naming{at: at}}, s.ahead
-	if ahead == nil || ahead.at == firstAfter(at) {
+	if ahead == nil || (ahead.at.Fork == at.Fork && ahead.at.Compare(at) > 0) {
 		return fresh
 	}
 	s.ahead = nil
-	if ahead.at == at && !ahead.givenUp && ahead.cutAfter == s.Chain.Head().Tip {
+	if ahead.at == at && !ahead.givenUp && (ahead.cutAfter == s.Chain.Head().Tip || s.mayInherit(ahead)) {
 		return ahead
 	}
-	s.giveUpAhead(ahead)
+	ahead.givenUp = true
+	s.tray.putBack(ahead.at)
 	fresh.spent = ahead.at == at && len(ahead.layouts) > 0
 	return fresh
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/proposals"
 )
 
 // A Round is how far the present one has got.
@@ -84,10 +85,21 @@ func (c *coming) within(round Round, lead time.Duration) (near []*comingTurn) {
 }
 
 func (c *coming) turn(at chain.Position) *comingTurn {
-	name := turnName{at, c.Turns.FirstUp(at.Height, at.Round)}
+	name := c.firstUp(at)
 	i := slices.IndexFunc(c.turns, func(t *comingTurn) bool { return t.turnName == name })
 	if i < 0 {
 		i, c.turns = len(c.turns), append(c.turns, &comingTurn{turnName: name})
 	}
 	return c.turns[i]
+}
+
+// firstUp returns the first turn from a position on that could be taken. It keeps its name while those before it are passed over.
+func (c *Config) firstUp(from chain.Position) turnName {
+	proposer := c.Turns.FirstUp(from.Height, from.Round)
+	for at := from; at.Round <= from.Round+proposals.RoundsAhead; at.Round++ {
+		if c.Turns.Proposes(proposer, at) {
+			return turnName{at, proposer}
+		}
+	}
+	return turnName{from, proposer}
 }

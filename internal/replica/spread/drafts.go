@@ -71,12 +71,16 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 }
 
 // CheckAhead returns a job that checks some signatures of the next height's batch, or nil.
-func (r *Receiver) CheckAhead() Job {
-	s := r.streamAt(firstAfter(r.Turns.Present()))
-	if s == nil || s.busy || s.ended || s.parts[0] == nil || s.parts[0].unchecked.Len() == 0 {
-		return nil
+func (r *Receiver) CheckAhead() Job { return r.checkEarly(r.streamAt(firstAfter(r.Turns.Present()))) }
+
+// checkEarly takes the stream of a turn that is yet to come, or nil.
+func (r *Receiver) checkEarly(s *stream) Job {
+	for i := 0; s != nil && !s.busy && !s.ended && i < maxParts && s.parts[i] != nil && s.parts[i].step != nil; i++ {
+		if p := s.parts[i]; p.unchecked.Len() > 0 {
+			return r.checkLot(s, p)
+		}
 	}
-	return r.checkLot(s, s.parts[0])
+	return nil
 }
 
 // checkLot checks some more of a part's spelled payments. Nothing of the part is executed before the last lot has passed.

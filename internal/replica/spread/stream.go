@@ -32,7 +32,7 @@ type Streamer struct {
 	known    *knownAccounts
 	busy     bool
 	turn     *streamTurn
-	// ahead is the next height's first turn, once that has been begun.
+	// ahead is the next height's first turn, or one that this node is heir to, once that has been begun.
 	ahead *streamTurn
 }
 
@@ -53,6 +53,8 @@ type streamTurn struct {
 	// cutAfter is the batch that was still being voted on when the turn was cut, or zero. givenUp says that nothing came of that.
 	cutAfter chain.BatchRef
 	givenUp  bool
+	// inheritBy is when an heir's round must have begun, or zero.
+	inheritBy chain.Time
 	// spent says that its parts follow a batch which did not commit, so that its own must go whole.
 	spent bool
 }

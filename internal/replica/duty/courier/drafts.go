@@ -26,6 +26,7 @@ func (c *Courier) draftBatches() {
 	if len(c.Height.Mine) > 0 && c.Height.Ceding.Quick() {
 		c.RunBeside(c.Spread.Receiver.CheckAhead())
 	}
+	c.RunBeside(c.Spread.Receiver.CheckHeir())
 }
 
 func (c *Courier) executePart(work spread.Work) {

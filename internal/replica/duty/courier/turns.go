@@ -18,10 +18,10 @@ type Turns struct {
 // Set signs the next block.
 func (t Turns) Set() *chain.Set { return t.State.Set }
 
-// FirstUp returns the first proposer from a round on that could take its turn.
+// FirstUp returns the first proposer from a round on that could take its turn, and is not overdue with its pulse.
 func (t Turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
 	for i := range chain.Round(len(t.RotaAt(number))) {
-		if key := t.ProposerAt(number, round+i); t.Progress.ProposerPresence(key) == consensus.Up {
+		if key := t.ProposerAt(number, round+i); t.Progress.ProposerPresence(key) == consensus.Up && !t.Peers.Overdue(key) {
 			return key
 		}
 	}

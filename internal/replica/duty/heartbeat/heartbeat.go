@@ -128,9 +128,11 @@ func (b *Heart) News() wire.News { return wire.News{Status: b.Status(), Votes: b
 func (b *Heart) Beat() { b.Broadcast(wire.News{Votes: b.Height.Mine}, nil) }
 
 // Broadcast adds the status to a message for all, which then stands in for a heartbeat. The subject may be nil.
-func (b *Heart) Broadcast(news wire.News, subject wire.Subject) {
+func (b *Heart) Broadcast(news wire.News, subject wire.Subject) { b.broadcast(news, subject, false) }
+
+func (b *Heart) broadcast(news wire.News, subject wire.Subject, isPulse bool) {
 	news.Status = b.Status()
-	hasty := b.Net.Gatherer.InUse() && b.isAwaited(news)
+	hasty := b.Net.Gatherer.InUse() && (isPulse || b.isAwaited(news))
 	b.told, b.toldAt = *news.Status, b.Now()
 	if subject == nil {
 		b.Net.Announce(news, hasty)

@@ -33,7 +33,7 @@ func (b *Heart) keepPulse() {
 	}
 	pulse := b.Peers.Pulse(h.Set)
 	if b.Clock.Reached(max(b.toldAt, h.Pause.Due).Add(pulse)) && !b.Peers.Remote(h.Set) {
-		b.Beat()
+		b.broadcast(wire.News{Votes: h.Mine}, nil, true)
 		b.Clock.WakeAt(b.Now().Add(pulse))
 	}
 }

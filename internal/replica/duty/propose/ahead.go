@@ -15,7 +15,7 @@ func (p *Proposer) CutAhead() {
 		return
 	}
 	tip := valid.Header.Tip
-	if tip == head.Tip || valid.Header.Cursor != head.Cursor || !p.Chain.Holds(tip) || !p.Ledger.RestsAtHead() || !p.paymentsComeNext() {
+	if tip == head.Tip || valid.Header.Cursor != head.Cursor || !p.Chain.Holds(tip) || !p.Ledger.RestsAtHead() || !p.paymentsComeNext() || !p.mayProposeByPart() {
 		return
 	}
 	parent := p.Chain.Batch(tip.ID).Header
@@ -35,11 +35,22 @@ func (p *Proposer) CutAhead() {
 	p.Courier.RunAndSend(p.Spread.Streamer.CutAhead(batch, p.Courier.Planner))
 }
 
+// StreamAsHeir begins this node's batch while the proposers before it are still waited for, or being passed over.
+func (p *Proposer) StreamAsHeir() {
+	h := p.Height.State
+	if p.Spread.Tray.Len() == 0 || p.Height.ProposalAt(h.Round()) != nil || h.Evidence.Valid() != nil || p.slowRounds > 0 || p.Carrying() || p.Now() < h.Opens {
+		return
+	}
+	if p.Ledger.RestsAtHead() && p.paymentsComeNext() {
+		p.Courier.RunAndSend(p.Spread.Streamer.PartAsHeir(p.comingBatch(p.Now()), p.Courier.Planner))
+	}
+}
+
 // paymentsComeNext reports that neither the anchor's log nor a replay calls for anything. The ledger must be at the head.
 func (p *Proposer) paymentsComeNext() bool {
 	_, changeDue := p.Mandates.DueChange()
 	return !changeDue && !p.Mandates.MovesNext() && p.mayStream() && !p.Orphans.Replay.AwaitsReview() &&
-		!p.Progress.AwaitsHistory() && !p.Upkeep.Disk().Full && p.mayProposeByPart()
+		!p.Progress.AwaitsHistory() && !p.Upkeep.Disk().Full
 }
 
 // mayProposeByPart reports that voters could tell this node's block from its batch, and would vote on that.

@@ -112,6 +112,7 @@ func (v *Voter) Step() {
 	}
 	if voting {
 		v.Propose.CutAhead()
+		v.Propose.StreamAsHeir()
 	}
 	h.Evidence.Pull(v.Height.ProposalAt(h.Round()) == nil)
 }
