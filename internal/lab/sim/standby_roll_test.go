@@ -120,3 +120,42 @@ func TestAnAnswerFromBeforeATakeoverIsNotSignedAsTheValidators(t *testing.T) {
 		w.expect(err == nil, "it can't answer now: %v", err)
 	})
 }
+
+// The standby has read the outcome of a roll call that it slept through, and its signer has forgotten that one. So nothing
+// that answers the restored anchor names it, and a clock that has gone back gives the next roll call an earlier name.
+func TestARollCallWithAnEarlierNameStillWaitsForBothNodes(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 3, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = false, 0 }, func(w *world, g *anchorGroup) {
+		active, standby := w.pairOfFirst()
+		each([]*node{w.nodes[3], standby}, (*node).kill)
+		g.restartAll()
+		w.within(commitLimit, "the anchor signs", g.signs)
+		standby.start()
+		w.finalizeBlock()
+		w.runFor(3 * time.Second)
+
+		standby.lag = time.Minute
+		w.untilHealed(w.cut([]*node{standby}, false, true))
+		w.finalizeBlock()
+		w.finalizeBlock()
+		saved := active.process.replica.Poll.Copy.Saved()
+		active.cutPower()
+		active.signer.become(image{nil, disk.NewMemory(), disk.NewMemory()})
+		w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
+		w.nodes[1].kill()
+		w.nodes[2].replaceDisks(disk.NewMemory(), nil)
+		final := w.model.checkpoint()
+		g.checks.mayCall, g.checks.mayLoseFrom = true, saved
+		g.each(func(m *anchorMember) { m.putBack(emptyDisks()); m.clockOff = time.Duration(w.genesis.Time-w.now) * time.Millisecond })
+		g.each((*anchorMember).start)
+		standby.kill()
+		standby.lag = 0
+		each([]*node{w.nodes[2], w.nodes[3], standby}, (*node).start)
+		w.runFor(20 * time.Second)
+		w.expect(!g.signs(), "the roll call ended without the first node")
+		g.each(func(m *anchorMember) { m.clockOff = 0 })
+		active.start()
+		w.within(commitLimit, "the anchor signs", g.signs)
+		w.within(commitLimit, "the last final block is back", func() bool { return g.leader().life.View().Log().Checkpoint().Height >= final.Height })
+	})
+}

@@ -213,19 +213,25 @@ func (f *Feed) Inherit(roll chain.Hash) {
 
 // keepsAnswer goes only by the new part of a run, since the rest is never verified.
 func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {
-	return f.roll.IsZero() || f.HasOutcome(f.roll) ||
-		slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(&e, f.roll) })
+	ends := func(roll chain.Hash) bool { return roll == f.roll || anchor.RollOutranks(roll, f.roll) }
+	return f.roll.IsZero() || f.holdsOutcome(ends) ||
+		slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(&e, ends) })
 }
 
-// HasOutcome reports that the log holds the entry which ended a roll call, or a later one.
+// HasOutcome reports that the log holds the entry which ended that very roll call. A later name
+// does not show that it is over, since an anchor may have been restored with its clock set back.
 func (f *Feed) HasOutcome(roll chain.Hash) bool {
+	return f.holdsOutcome(func(ended chain.Hash) bool { return ended == roll })
+}
+
+func (f *Feed) holdsOutcome(of func(roll chain.Hash) bool) bool {
 	return slices.ContainsFunc(f.log.Lineage(), func(start anchor.Prefix) bool {
-		return start.Len > f.log.First() && isOutcome(&f.log.Entries(start.Len-1, 1)[0], roll)
+		return start.Len > f.log.First() && isOutcome(&f.log.Entries(start.Len-1, 1)[0], of)
 	})
 }
 
-func isOutcome(e *anchor.Entry, roll chain.Hash) bool {
-	return e.Token != nil && e.Record != nil && (*e.Record == roll || anchor.RollOutranks(*e.Record, roll))
+func isOutcome(e *anchor.Entry, of func(roll chain.Hash) bool) bool {
+	return e.Token != nil && e.Record != nil && of(*e.Record)
 }
 
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.
