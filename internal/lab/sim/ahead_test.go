@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -104,5 +106,143 @@ func TestABatchThatIsCutAfterOneThatLosesCostsNoRound(t *testing.T) {
 		d.crowd.offer(0, 2*time.Second)
 		w.expect(d.crowd.unpaid == 0, "%d are unpaid", d.crowd.unpaid)
 		return true
+	})
+}
+
+// holdPrecommits keeps a height from committing.
+func (w *world) holdPrecommits(height chain.Height) (release func()) {
+	isHeld := func(at chain.Position) bool { return at.Height == height && at.Step == chain.Precommit }
+	return w.drop(func(_, _ *node, m *wire.Message) bool {
+		return slices.ContainsFunc(m.Votes, func(v chain.Vote) bool { return isHeld(v.Position) }) ||
+			(m.Collection != nil && slices.ContainsFunc(m.Collection.Sheets, func(s wire.Sheet) bool { return isHeld(s.Position) }))
+	})
+}
+
+func TestPaymentsThatComeAfterAnEarlyCutMissOnlyThatBlock(t *testing.T) {
+	t.Parallel()
+	play(t, 3, withDeputies, func(w *world) {
+		d := w.beginDay(nil)
+		height := w.model.head().Height + 4
+		release := w.holdPrecommits(height - 1)
+		for cut := chain.Height(0); cut < height; {
+			_, cut = w.awaitCutAhead()
+		}
+		began := w.now
+		w.runFor(2 * time.Second)
+		w.expect(w.model.head().Height < height-1, "the parent was not held up")
+		release()
+		w.commitThrough(height-1, commitLimit)
+		waited := w.now.Sub(began)
+		w.commitThrough(height+1, 600*time.Millisecond)
+		d.crowd.offer(0, 2*time.Second)
+		late := d.crowd.wait(0.9, began, began.Add(200*time.Millisecond)) - waited
+		w.expect(late <= 600*time.Millisecond, "payments waited for %s after the parent", late)
+		d.crowd.stopped = true
+	})
+}
+
+// Registrations rest for some blocks after each move of the cursor. One that has long been read must enter the first block after that.
+func TestAnEarlyCutLeavesOutNoRegistrationThatVotersInsistOn(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { withDeputies(p); p.epoch = 10 * time.Minute }, func(w *world) {
+		d := w.beginDay(nil)
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		w.within(commitLimit, "the cursor moves", func() bool { return w.model.head().Cursor == 1 })
+		moved := w.model.head().Height
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		for _, held := range []chain.Height{moved + 2, moved + 4} {
+			release := w.holdPrecommits(held)
+			w.commitThrough(held-1, commitLimit)
+			w.runFor(6 * time.Second)
+			release()
+		}
+		const rest = 16
+		w.drop(func(from, _ *node, m *wire.Message) bool {
+			w.expect(m.Proposal == nil || m.Proposal.Header.Height != moved+rest || m.Proposal.Header.Cursor == 2, "%s sent a block that voters must refuse", from)
+			return false
+		})
+		w.commitThrough(moved+rest-1, commitLimit)
+		w.expect(w.model.head().Cursor == 1, "the cursor has not rested")
+		w.commitThrough(moved+rest, time.Second)
+		d.crowd.stopped = true
+	})
+}
+
+// plantParts has whoever was drawn for the next height send a part as soon as the present one has a batch, if it has ceded that turn.
+func (w *world) plantParts(step func(parent chain.BatchRef) pack.Step, reaches func(to, deputy *node) bool) (planted *[]chain.Height) {
+	planted = new([]chain.Height)
+	w.drop(func(from, _ *node, m *wire.Message) bool {
+		h := &from.process.replica.Height
+		prop, next := h.ProposalAt(0), h.Number+1
+		drawn, deputy := w.nodeOf(h.RotaAt(next).Proposer(0)), w.nodeOf(h.ProposerAt(next, 0))
+		if prop == nil || drawn == deputy || slices.Contains(*planted, next) {
+			return false
+		}
+		*planted = append(*planted, next)
+		part := forger{w.adversary, drawn.process}.part(wire.Part{Height: next}, new(step(prop.Signed.Header.Tip)).Encode())
+		w.after(w.dice.span(0, 100*time.Millisecond), func() {
+			for _, to := range w.nodes {
+				if to != drawn && reaches(to, deputy) {
+					w.transmit(drawn.process, to, part)
+				}
+			}
+		})
+		return false
+	})
+	return planted
+}
+
+func TestPartsForACededTurnCostNoMoreThanAHostileTurn(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	t.Parallel()
+	for audience, reaches := range map[string]func(to, deputy *node) bool{
+		"all":        func(_, _ *node) bool { return true },
+		"the deputy": func(to, deputy *node) bool { return to == deputy },
+		"the voters": func(to, deputy *node) bool { return to != deputy },
+	} {
+		for kind, last := range map[string]bool{"a first part": false, "a last part": true} {
+			t.Run(kind+" to "+audience, func(t *testing.T) {
+				t.Parallel()
+				play(t, 2, withDeputies, func(w *world) {
+					d := w.beginDay(nil)
+					planted := w.plantParts(func(parent chain.BatchRef) pack.Step {
+						return pack.Step{Parent: parent, Time: w.now, Last: last, Proposes: last}
+					}, reaches)
+					for len(*planted) < 10 {
+						began := w.now
+						w.commitBlocks(1)
+						took, height := w.now.Sub(began), w.model.head().Height
+						w.expect(took <= time.Second || (slices.Contains(*planted, height) && took <= 2500*time.Millisecond), "height %d took %s", height, took)
+					}
+					d.crowd.stopped = true
+				})
+			})
+		}
+	}
+}
+
+// The part is planted in the name of a proposer that then stalls, so no signed proposal follows.
+func TestAPartThatPromisesNoBlockGetsNoVote(t *testing.T) {
+	t.Parallel()
+	play(t, 2, withDeputies, func(w *world) {
+		d := w.beginDay(nil)
+		w.commitBlocks(1)
+		height, parent := w.model.head().Height+1, w.model.head().Tip
+		proposer := w.nodeOf(w.nodes[0].process.replica.Height.ProposerAt(height+1, 0))
+		release := w.drop(func(_, _ *node, m *wire.Message) bool {
+			if m.Proposal != nil && m.Proposal.Header.Height == height {
+				parent = m.Proposal.Header.Tip
+			}
+			return (m.Part != nil && m.Part.Height == height+1 && m.Part.Round == 0 && m.Part.Shards.Count > 1) ||
+				(m.Proposal != nil && m.Proposal.Header.Height == height+1 && m.Proposal.Round == 0)
+		})
+		w.commitThrough(height, commitLimit)
+		part := forger{w.adversary, proposer.process}.part(wire.Part{Height: height + 1}, (&pack.Step{Parent: parent, Time: w.now, Last: true}).Encode())
+		each(w.nodes, func(to *node) { w.transmit(proposer.process, to, part) })
+		rounds := d.failedRounds()
+		w.commitThrough(height+2, commitLimit)
+		w.expect(d.failedRounds() > rounds, "the round has not failed")
+		release()
+		d.crowd.stopped = true
 	})
 }

@@ -73,7 +73,7 @@ func (g *Gate) Cursor(v View, carrying bool) uint64 {
 	if g.closed(v, carrying) {
 		return v.Head.Cursor
 	}
-	return g.ripe(v)
+	return g.Ripe(v)
 }
 
 // closed reports that the cursor must stay where it is, unless a deadline is near: while it rests,
@@ -91,8 +91,8 @@ func (g *Gate) closed(v View, carrying bool) bool {
 	return carrying
 }
 
-// ripe returns the registrations that a quorum has read, less those that can and should wait for a newcomer.
-func (g *Gate) ripe(v View) uint64 {
+// Ripe returns the registrations that a quorum has read, less those that can and should wait for a newcomer.
+func (g *Gate) Ripe(v View) uint64 {
 	head := v.Head.Cursor
 	if head == g.anchor.Registrations() {
 		return head
@@ -111,7 +111,7 @@ func (g *Gate) Observe(v View) {
 	if g.old == g.ageing || v.Now.Sub(g.ageingSince) >= longSeen {
 		g.old, g.ageing, g.ageingSince = g.ageing, g.anchor.Registrations(), v.Now
 	}
-	if cursor := g.ripe(v); g.owed <= v.Head.Cursor || cursor < g.owed {
+	if cursor := g.Ripe(v); g.owed <= v.Head.Cursor || cursor < g.owed {
 		g.owed, g.owedSince = cursor, v.Now
 	}
 }

@@ -44,10 +44,17 @@ func (g *Gate) EnterHeight() {
 
 // Child returns the block that this node would propose, with the tip where it is.
 func (g *Gate) Child(carrying bool) chain.Header {
+	return g.Anchor.Child(g.Chain.Head(), g.rules.Cursor(g.proposersView(), carrying))
+}
+
+// HasRipe reports that this node would propose a registration, now or when the cursor's rest ends.
+func (g *Gate) HasRipe() bool { return g.rules.Ripe(g.proposersView()) > g.Chain.Head().Cursor }
+
+func (g *Gate) proposersView() registrations.View {
 	v := g.view()
 	// Those that are due don't grow with each round, and may not have another height.
 	v.Read = func() uint64 { return max(g.countedAsRead(), min(g.quorumRead(), g.rules.Due(v))) }
-	return g.Anchor.Child(g.Chain.Head(), g.rules.Cursor(v, carrying))
+	return v
 }
 
 // Allows is the rule for the registrations in a first proposal.

@@ -55,5 +55,5 @@ func (p *Proposer) paymentsComeNext() bool {
 
 // mayProposeByPart reports that voters could tell this node's block from its batch, and would vote on that.
 func (p *Proposer) mayProposeByPart() bool {
-	return p.Height.Ceding.Quick() && p.Height.Round() == 0 && p.Admit.Child(false).Cursor == p.Chain.Head().Cursor
+	return p.Height.Ceding.Quick() && p.Height.Round() == 0 && !p.Admit.HasRipe()
 }
