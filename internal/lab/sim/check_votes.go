@@ -69,9 +69,7 @@ func (m *model) sent(n *node, message *wire.Message) {
 	if message.Batch != nil {
 		m.bodies[message.Batch.Header.ID()] = message.Batch
 	}
-	if part := message.Part; part != nil {
-		m.streamed[turnOf{part.Position(), part.Streamer}] = true
-	}
+	m.sawPart(message)
 	if p := message.Proposal; p != nil {
 		m.sawHeader(p.Header)
 		if message.Relay && n.honest() {
@@ -82,6 +80,7 @@ func (m *model) sent(n *node, message *wire.Message) {
 		}
 		// A proposal may be another's, passed on.
 		if vote := p.Vote(); n.honest() && n.signatures.madeAt[vote.Digest(m.w.chainID)] > 0 {
+			m.noteOwnProposal(n, p)
 			m.signed(n, vote)
 		}
 	}
@@ -92,23 +91,6 @@ func (m *model) sent(n *node, message *wire.Message) {
 		for _, vote := range message.Votes {
 			m.signed(n, vote)
 		}
-	}
-}
-
-type turnOf struct {
-	at       chain.Position
-	proposer chain.Key
-}
-
-// notePresumed counts a block as proposed if a node has made it from parts.
-func (m *model) notePresumed(p *process) {
-	h := &p.replica.Height
-	if h.State == nil {
-		return
-	}
-	if prop := h.ProposalAt(0); prop != nil && prop.Presumed && m.streamed[turnOf{prop.Vote.Position, prop.Proposer}] {
-		m.sawHeader(prop.Signed.Header)
-		m.w.counts["block made from its parts"]++
 	}
 }
 
@@ -182,7 +164,7 @@ func (m *model) checkForkOrder(n *node, vote chain.Vote) {
 func (m *model) count(n *node, ballot chain.Ballot) {
 	block, known := m.headers[ballot.Value]
 	if !known || block.Fork != ballot.Fork || block.Height != ballot.Height {
-		m.w.fail("votes are for proposed blocks", "%s signed %s at %s", n, short(ballot.Value), ballot.Position)
+		m.w.fail(checkProposed, "%s signed %s at %s", n, short(ballot.Value), ballot.Position)
 	}
 	t := m.tallies[ballot]
 	if t == nil {

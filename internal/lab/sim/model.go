@@ -29,8 +29,7 @@ type model struct {
 	outcomesOnly bool
 
 	headers map[chain.Hash]chain.Header
-	// streamed are the turns in which parts were sent.
-	streamed map[turnOf]bool
+	streams map[turnOf]*stream
 	// decided has the one block that can be certified at each height of each fork.
 	decided map[slot]chain.Header
 	tallies map[chain.Ballot]*tally
@@ -105,7 +104,7 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 		}
 	}
 	return &model{
-		w: w, headers: map[chain.Hash]chain.Header{}, streamed: map[turnOf]bool{}, decided: map[slot]chain.Header{}, tallies: map[chain.Ballot]*tally{},
+		w: w, headers: map[chain.Hash]chain.Header{}, streams: map[turnOf]*stream{}, decided: map[slot]chain.Header{}, tallies: map[chain.Ballot]*tally{},
 		forks:  []*forkState{{opened: dawn, base: genesis, head: genesis, calmFrom: math.MaxUint64}},
 		bodies: map[chain.Hash]*chain.Batch{}, invented: map[chain.Hash]bool{}, batches: map[chain.Hash]*batchState{genesis.Tip.ID: first},
 		anchored: []chain.Header{genesis}, money: moneyModel{genesis: supply},

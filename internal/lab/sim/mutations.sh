@@ -235,6 +235,24 @@ directed TestNoProposerFailsAForcedWithdrawalForAResetThatNeverCame "a forced wi
 mutate internal/anchor/service/closing.go 'lost != nil {' 'false {'
 directed TestOneMembersNoteKeepsAChainClosed 'nothing is final after the closing'
 
+# Without the rule that a node which has taken over names its partner until that very roll call has ended.
+mutate internal/replica/anchorcopy/feed.go 'return ended == roll }' 'return ended == roll || anchor.RollOutranks(ended, roll) }'
+directed TestARollCallWithAnEarlierNameStillWaitsForBothNodes 'the members sign one history'
+
+# With a block from parts that has another date than theirs, that they never promised, or that lacks their payments.
+mutate internal/replica/duty/courier/drafts.go 'draft.Finish(work.Time)' 'draft.Finish(work.Time + 1)'
+directed TestBatchesCrossWhileTheirParentsArePrecommitted 'votes are for proposed blocks'
+
+mutate internal/replica/spread/drafts.go 'p.step.Last && p.step.Proposes' 'p.step.Last'
+directed TestAPartThatPromisesNoBlockGetsNoVote 'votes are for proposed blocks'
+
+mutate internal/replica/duty/courier/drafts.go 'err = draft.Append(work.Servings...)' 'if own { err = draft.Append(work.Servings...) }'
+directed TestBatchesCrossWhileTheirParentsArePrecommitted 'votes are for proposed blocks'
+
+# With an early cut that asks about registrations at its parent's height.
+mutate internal/replica/duty/propose/ahead.go '!p.Admit.HasRipe()' 'p.Admit.Child(false).Cursor == p.Chain.Head().Cursor'
+directed TestAnEarlyCutLeavesOutNoRegistrationThatVotersInsistOn 'the script'
+
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict
 ! grep -rq --include=verdict ^MISSED "$scratch"

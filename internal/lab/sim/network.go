@@ -137,6 +137,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 		return
 	}
 	m = from.lieTo(receiver, m)
+	w.model.sawPart(m) // a liar's may differ from what its node has sent
 	size := w.sizeOf(m)
 	from.chargeMessage(size)
 	if w.plan.encode {
