@@ -66,6 +66,8 @@ func BenchmarkCalmDay(b *testing.B) {
 		w.robMachines()
 		crowd := w.gatherCrowd()
 		crowd.swapped, crowd.overdrafts = 0, 0
+		w.runFor(5 * time.Second)
+		idle := w.now
 		crowd.offer(*calmRate, 8*time.Second)
 		began := w.now
 		blocks := w.timeBlocks(windows * window)
@@ -77,6 +79,7 @@ func BenchmarkCalmDay(b *testing.B) {
 		for name, took := range map[string]time.Duration{
 			"block": blocks[len(blocks)/2], "slowest-block": slices.Max(blocks),
 			"p50": crowd.wait(0.5, began, began.Add(windows*window)), "p99": crowd.wait(0.99, began, began.Add(windows*window)), "worst-p99": worst,
+			"first-p99": crowd.wait(0.99, idle, idle.Add(window)),
 		} {
 			b.ReportMetric(float64(took.Milliseconds()), fmt.Sprint("ms/", name))
 		}

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/cede"
 )
 
 // withDeputies has a small set behave as a large one does.
@@ -90,7 +91,7 @@ func (w *world) misstate(liars []*node, word func(to *node) wire.Turns) {
 func (w *world) couldClaimNext(n *node) bool {
 	head := w.model.head()
 	wordOf := func(key chain.Key) wire.Turns { return w.nodeOf(key).process.replica.Height.Ceding.Word(head.Fork) }
-	if drawn := w.rotaAfter(head)[0]; drawn == n.id || !wordOf(drawn).CedesAt(head.Height+1) {
+	if drawn := w.rotaAfter(head)[0]; drawn == n.id || cede.IsKept(head.Height+1) || !wordOf(drawn).CedesAt(head.Height+1) {
 		return drawn == n.id
 	}
 	for _, key := range w.anchor.authority.Log().Deputies(head, head.Height+1, n.process.replica.Height.HeaderAt) {
@@ -117,7 +118,11 @@ func TestFarAndStallingValidatorsCedeTheirTurnsAtNoCost(t *testing.T) {
 			if robbed.process.replica.Height.Number+2 <= w.model.head().Height {
 				missed++ // a node that sleeps through several heights can't keep their parts
 			}
-			w.expect(proposer != robbed && siteOf(proposer.index) != 3, "%s has proposed", proposer)
+			if cede.IsKept(w.model.head().Height) {
+				w.expect(proposer == drawn, "%s has the kept turn of %s", proposer, drawn)
+			} else {
+				w.expect(proposer != robbed && siteOf(proposer.index) != 3, "%s has proposed", proposer)
+			}
 			if drawn != proposer {
 				ceded++
 			}

@@ -253,6 +253,13 @@ directed TestBatchesCrossWhileTheirParentsArePrecommitted 'votes are for propose
 mutate internal/replica/duty/propose/ahead.go '!p.Admit.HasRipe()' 'p.Admit.Child(false).Cursor == p.Chain.Head().Cursor'
 directed TestAnEarlyCutLeavesOutNoRegistrationThatVotersInsistOn 'the script'
 
+# Without the heights that are never ceded, or the limit on the time between them.
+mutate internal/replica/cede/cede.go 'return height%lap == 0' 'return false'
+directed TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns 'the script'
+
+mutate internal/replica/cede/cede.go 'now.Sub(m.lapBegan) >= slowLap' 'false'
+directed TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns 'the script'
+
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict
 ! grep -rq --include=verdict ^MISSED "$scratch"

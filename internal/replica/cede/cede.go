@@ -2,7 +2,8 @@
 // the quicker half, since one far or stalling proposer delays every payment. See journal/deputies.md.
 //
 // Only its own word moves a validator's turn. That word is given well ahead, so all have it in time and agree, and a liar
-// that tells two stories spoils no turn but its own. Liars may be in the quicker half, so it holds only while blocks are quick.
+// that tells two stories spoils no turn but its own. Liars may get every ceded turn, so a few heights are never ceded, and
+// the word holds only while the heights from one of those to the next take no longer than one hostile turn could.
 package cede
 
 import (
@@ -17,9 +18,10 @@ import (
 const (
 	// A word is given notice ahead, which is over twice as long as a status takes, and at least leastNotice heights.
 	notice, leastNotice = 1200 * time.Millisecond, 12
-	// A height that lasts slowHeight takes the word back. Liars with twice their share of turns that are
-	// shorter delay a payment less than with their own share of the longest. An idle height lasts longer too.
-	slowHeight = 800 * time.Millisecond
+	// The first height of each lap is never ceded.
+	lap = 8
+	// A lap that lasts slowLap takes the word back, and so does a height that lasts slowHeight, as an idle one does.
+	slowLap, slowHeight = 2500 * time.Millisecond, 800 * time.Millisecond
 	// leastQuick heights in a row are more than one payment brings to an idle chain.
 	leastQuick = 3
 	// A node that has not stepped for stalledAfter was stalled itself, and the chain may have gone on meanwhile.
@@ -62,9 +64,13 @@ type Machine struct {
 	height         chain.Height
 	since, stepped chain.Time
 	quick          int
+	lapBegan       chain.Time
 	// signing is the mean of the last few, of which signings have been seen.
 	signing, signings time.Duration
 }
+
+// IsKept reports that a height's first turn stays with the validator that was drawn, whatever that has said.
+func IsKept(height chain.Height) bool { return height%lap == 0 }
 
 // New returns one that cedes nothing.
 func New(cfg Config) *Machine { return &Machine{cfg: cfg} }
@@ -92,19 +98,27 @@ func (m *Machine) Step(v View) {
 	if v.Fork != m.fork {
 		m.fork, m.word, m.quick = v.Fork, wire.Turns{}, 0
 	}
-	if m.cedesAfterNext() && now.Sub(m.stepped) > stalledAfter {
-		m.since = now
+	if stall := now.Sub(m.stepped); m.cedesAfterNext() && stall > stalledAfter {
+		m.since, m.lapBegan = now, m.lapBegan.Add(stall)
 	}
+	lapped := v.Height/lap != m.height/lap
 	m.height, m.stepped = v.Height, now
 	switch {
 	case !v.Calm || now.Sub(m.since) >= slowHeight:
+		m.quick = 0
 		m.takeBack()
 	case entered:
 		m.quick++
 		m.extend(v)
 	}
+	if now.Sub(m.lapBegan) >= slowLap {
+		m.takeBack()
+	}
 	if entered {
 		m.since = now
+	}
+	if lapped {
+		m.lapBegan = now
 	}
 	if m.cedesAfterNext() {
 		m.cfg.Clock.WakeAt(now.Add(stalledAfter / 2))
@@ -115,7 +129,7 @@ func (m *Machine) cedesAfterNext() bool { return m.word.Cedes.Until > m.height+2
 
 // takeBack leaves the next height alone, since that may begin before its voters could hear.
 func (m *Machine) takeBack() {
-	m.quick = 0
+	m.lapBegan = m.stepped // another lap begins before any new word holds
 	if m.cedesAfterNext() {
 		m.word.Cedes = wire.Heights{From: min(m.word.Cedes.From, m.height+2), Until: m.height + 2}
 	}

@@ -108,6 +108,18 @@ func TestASetbackTakesTheWordBackFromTheHeightAfterNext(t *testing.T) {
 	}
 }
 
+func TestNoWordHoldsAmongLapsThatOutlastAHostileTurn(t *testing.T) {
+	for each, holds := range map[time.Duration]bool{300 * time.Millisecond: true, 350 * time.Millisecond: false, 750 * time.Millisecond: false} {
+		r := newRig(t, 9)
+		r.commit(4*lap-1, quick)
+		for r.commit(lap+2, each); r.Height < 100; r.commit(1, each) {
+			if r.says().Cedes.Has(r.Height) != holds || !r.Quick() {
+				t.Fatalf("with heights of %s, it says %+v at %d", each, r.says(), r.Height)
+			}
+		}
+	}
+}
+
 func TestItsOwnStallIsNoSlowHeight(t *testing.T) {
 	r := newRig(t, 9)
 	r.commit(30, quick)

@@ -5,11 +5,12 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/cede"
 )
 
 // firstTurn returns who has the first turn at a height: the validator that was drawn, or the first deputy that serves if that has ceded it.
 func (c *Current) firstTurn(number chain.Height, drawn chain.Key, deputies func() []chain.Key) chain.Key {
-	if !c.wordOf(drawn).CedesAt(number) {
+	if cede.IsKept(number) || !c.wordOf(drawn).CedesAt(number) {
 		return drawn
 	}
 	for _, key := range deputies() {
