@@ -70,6 +70,7 @@ func (l *line) keepOpen(ctx context.Context) {
 			continue
 		}
 		l.call(ctx)
+		l.noteLine(false)
 		l.mu.Lock()
 		if rest = min(2*rest, lastRest); len(l.trips) > 1 { // it has lasted a while
 			rest = firstRest
@@ -115,7 +116,8 @@ func (l *line) call(ctx context.Context) {
 }
 
 func (l *line) take(told Told) {
-	if l.hear(); len(told.Entries) > 0 {
+	l.hear()
+	if l.noteLine(true); len(told.Entries) > 0 {
 		l.cfg.Entries(told.Entries)
 	}
 	l.mu.Lock()

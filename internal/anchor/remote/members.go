@@ -40,6 +40,9 @@ type member struct {
 	overtaken signal
 	// elected is given when its line says that it has come to lead.
 	elected signal
+	// lined says that its line is open, and spoke is given with each frame of that, and at its end.
+	lined atomic.Bool
+	spoke signal
 }
 
 // A signal is given by closing its channel, which is then replaced.
@@ -54,6 +57,11 @@ func (s *signal) give() {
 }
 
 func (m *member) hear() { m.heard.Store(new(time.Now())) }
+
+func (m *member) noteLine(open bool) {
+	m.lined.Store(open)
+	m.spoke.give()
+}
 
 // members are the URLs that a client was given. Calls start at the leader, or else at the one that last answered.
 type members struct {
@@ -77,6 +85,7 @@ func newMembers(list string) *members {
 		m.hear()
 		m.overtaken.give()
 		m.elected.give()
+		m.spoke.give()
 		g.all = append(g.all, m)
 	}
 	g.current.Store(g.all[0])
@@ -133,10 +142,10 @@ func (g *members) probeIfQuiet(m *member) time.Duration {
 func (g *members) firstToAnswer(favoured *member) *member {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	answered := make(chan *member, len(g.all))
+	answered, began := make(chan *member, len(g.all)), time.Now()
 	for _, m := range g.all {
 		go func() {
-			if (m == favoured || wait.For(ctx, probeLead) == nil) && g.probe(ctx, m) != nil {
+			if (m == favoured || wait.For(ctx, probeLead) == nil) && g.answers(ctx, m, began) {
 				answered <- m
 			}
 		}()
@@ -147,6 +156,21 @@ func (g *members) firstToAnswer(favoured *member) *member {
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// answers goes by a member's line while that is open. Otherwise all validators would probe one that is overloaded, and keep it so.
+func (g *members) answers(ctx context.Context, m *member, since time.Time) bool {
+	for spoke := m.spoke.next(); m.lined.Load(); spoke = m.spoke.next() {
+		if !m.heard.Load().Before(since) {
+			return true
+		}
+		select {
+		case <-spoke:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return g.probe(ctx, m) != nil
 }
 
 // seekLeader moves later calls from a member that forwards them to the leader, if that answers at one of the client's URLs.
