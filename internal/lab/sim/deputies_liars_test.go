@@ -62,7 +62,7 @@ func TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			play(t, 1, withDeputies, func(w *world) {
+			play(t, 2, withDeputies, func(w *world) {
 				d, liars, turns := w.beginDay(nil), w.nodes[:3], w.watchFirstTurns()
 				each(liars, (*node).claimToBeQuickest)
 				each(w.nodes[3:], (*node).seemSlowest)
@@ -88,7 +88,7 @@ func TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns(t *testing.T) {
 					}
 				}
 				t.Logf("liars had %d of 200 turns as deputies, and the longest streak took %s", ceded, longest)
-				w.expect(ceded >= 5, "%d turns were ceded", ceded)
+				w.expect(ceded >= 100 || (ceded >= 30 && slices.Max(delays) > 150*time.Millisecond), "%d turns were ceded", ceded)
 				d.crowd.stopped = true
 			})
 		})

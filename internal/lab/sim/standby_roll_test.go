@@ -146,7 +146,10 @@ func TestARollCallWithAnEarlierNameStillWaitsForBothNodes(t *testing.T) {
 		w.nodes[2].replaceDisks(disk.NewMemory(), nil)
 		final := w.model.checkpoint()
 		g.checks.mayCall, g.checks.mayLoseFrom = true, saved
-		g.each(func(m *anchorMember) { m.putBack(emptyDisks()); m.clockOff = time.Duration(w.genesis.Time-w.now) * time.Millisecond })
+		g.each(func(m *anchorMember) {
+			m.putBack(emptyDisks())
+			m.clockOff = time.Duration(w.genesis.Time-w.now) * time.Millisecond
+		})
 		g.each((*anchorMember).start)
 		standby.kill()
 		standby.lag = 0
