@@ -126,7 +126,8 @@ func (m *model) promises(last *sentPart, block chain.Header) bool {
 	if !last.proposes() || !decided || batch == nil {
 		return false
 	}
-	return last.step.Parent == parent.Tip && batch.Header.ParentRef() == parent.Tip && batch.Header.Time == last.step.Time && block == chain.Header{
+	dated := max(last.step.Time, m.batch(parent.Tip.ID).header.Time) // times never fall
+	return last.step.Parent == parent.Tip && batch.Header.ParentRef() == parent.Tip && batch.Header.Time == dated && block == chain.Header{
 		Fork: last.Fork, Height: last.Height, Parent: parent.Hash(), Cursor: parent.Cursor, CursorHash: parent.CursorHash,
 		SetCursor: parent.Cursor, SetHash: m.w.members.sets[parent.Cursor].Hash(), Tip: batch.Header.Ref(),
 	}
