@@ -78,9 +78,10 @@ type (
 		stops [window]query
 	}
 	senderRoom struct {
-		senders  [window / 2]chain.Key
-		indexes  [window / 2]int
-		accounts [window / 2]chain.Account
+		// The senders come first, and then the payees of transactions.
+		addresses [window]chain.Key
+		indexes   [window]int
+		accounts  [window / 2]chain.Account
 	}
 )
 
@@ -198,22 +199,30 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 	}
 	room := senderRooms.Get().(*senderRoom)
 	defer senderRooms.Put(room)
-	senders, indexes, accounts := room.senders[:], room.indexes[:], room.accounts[:]
+	addresses, indexes, accounts := room.addresses[:len(payments)], room.indexes[:], room.accounts[:]
 	for i, p := range payments {
-		senders[i], indexes[i] = p.From, absent
+		addresses[i], indexes[i] = p.From, absent
+		if p.Attached != nil {
+			addresses, indexes[len(addresses)] = append(addresses, p.To), absent
+		}
 	}
-	s.findRest(senders[:len(payments)], indexes[:len(payments)])
+	s.findRest(addresses, indexes[:len(addresses)])
+	payees := indexes[len(payments):len(addresses)]
 	orders := recentOrders{table: s.orders}
 	s.accounts.gather(indexes[:len(payments)], accounts)
 	orders.lookUp(accounts[:len(payments)], func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
 	var onlooker *Execution
 	for i, p := range payments {
 		into[i] = NoSender
+		payee := absent
+		if p.Attached != nil {
+			payee, payees = payees[0], payees[1:]
+		}
 		if index := indexes[i]; index != absent && p.Attached != nil {
 			if onlooker == nil {
 				onlooker = s.onlooker()
 			}
-			j, refusal := onlooker.judge(p, index, s.find(&p.To), accounts[i], orders.known[i].met)
+			j, refusal := onlooker.judge(p, index, payee, accounts[i], orders.known[i].met)
 			into[i] = standingAfter(refusal)
 			if into[i] == Taken && j.beaten() {
 				into[i] = Stopped
