@@ -137,6 +137,7 @@ type Report func(portion, i int, result chain.Result, refusal string) bool
 // RunAll is Run for one portion after another.
 func (e *Execution) RunAll(s *State, portions []Portion, report Report) {
 	e.state = s
+	e.own.resume(e.size)
 	e.eachSighted(s.sightPortions(portions), func(w *sighting, i int) bool {
 		result, refusal := e.enter(w, i, portions[w.portion].Ration)
 		return report(w.portion, w.first+i, result, refusal)
@@ -177,6 +178,7 @@ func fetchTransactions(next []chain.Payment) {
 // End returns what the payments did, and uses the execution up. The batch is dated at,
 // which may differ from the time that it began with if all that entered are Timely at both.
 func (e *Execution) End(at chain.Time) *Change {
+	e.own.resume(e.size)
 	e.creditFees()
 	change := &Change{opened: e.opened, yielded: e.yields.made, lasting: e.lasting.end()}
 	if e.orders.fresh == nil {
@@ -191,6 +193,10 @@ func (e *Execution) End(at chain.Time) *Change {
 	})
 	return change
 }
+
+// Parker returns a call that lends the execution's memory to the next one, which is 100 MB among 200 million accounts.
+// RunAll and End take it back. The call keeps no state alive, and does nothing once the execution is used up.
+func (e *Execution) Parker() func() { return e.own.park }
 
 // Abandon uses the execution up, and frees its memory for the next one.
 func (e *Execution) Abandon() {

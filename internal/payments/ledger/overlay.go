@@ -25,34 +25,62 @@ type mark struct {
 }
 
 // spareOverlays is no sync.Pool, which would keep one for each core, at half a byte an account.
-var spareOverlays = make(chan *overlay, 4)
+var spareOverlays = make(chan overlay, 4)
 
-func newOverlay(accounts int) (o *overlay) {
-	select {
-	case o = <-spareOverlays:
-	default:
-		o = new(overlay)
-	}
-	o.cover(accounts)
+func newOverlay(accounts int) *overlay {
+	o := new(overlay)
+	o.resume(accounts)
 	return o
 }
 
+// park keeps only the deltas, until resume.
+func (o *overlay) park() {
+	if o.marks != nil {
+		deltas := slices.Clone(o.deltas)
+		o.release()
+		o.deltas = deltas
+	}
+}
+
+func (o *overlay) resume(accounts int) {
+	if o.marks != nil {
+		return
+	}
+	parked := o.deltas
+	select {
+	case *o = <-spareOverlays:
+	default:
+		o.deltas = nil
+	}
+	o.cover(accounts)
+	for _, d := range parked {
+		*o.touch(d.index) = d
+	}
+}
+
 func (o *overlay) cover(accounts int) {
-	if more := leafCount(accounts)/64 + 1 - len(o.marked); more > 0 {
-		o.marks, o.marked = append(o.marks, make([]mark, 64*more)...), append(o.marked, make([]uint64, more)...)
+	words := leafCount(accounts)/64 + 1
+	if 64*words > cap(o.marks) {
+		o.marks = append(hugepages.Make[mark](0, 64*(words+words/32)), o.marks...)
+	}
+	if more := words - len(o.marked); more > 0 {
+		o.marks, o.marked = o.marks[:64*words], append(o.marked, make([]uint64, more)...)
 	}
 }
 
 func (o *overlay) release() {
+	if o.marks == nil {
+		return
+	}
 	for leaf := range setBits(o.marked) {
 		o.marks[leaf] = mark{}
 	}
 	clear(o.marked)
-	o.deltas, o.earlier = o.deltas[:0], o.earlier[:0]
 	select {
-	case spareOverlays <- o:
+	case spareOverlays <- overlay{o.marks, o.marked, o.deltas[:0], o.earlier[:0]}:
 	default:
 	}
+	*o = overlay{}
 }
 
 func accountBit(index uint32) uint16 { return 1 << (index % chain.LeafAccounts) }

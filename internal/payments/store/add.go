@@ -86,6 +86,7 @@ func (b *Store) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
 // checkAll executes a run from the head, whose first batch has the right form, and hands on each that is sound.
 func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) error {
 	head := b.head.Load()
+	b.running.park()
 	for i, batch := range batches {
 		if i > 0 {
 			parent := &batches[i-1].Header

@@ -53,10 +53,34 @@ func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 	if header.Count == 0 {
 		b.spares.fitting(0)
 	}
-	return &Draft{
+	b.running.park()
+	d := &Draft{
 		store: b, parent: header, ref: parent, limit: head.Book().Rules().MaxBatch, number: b.newestDraft,
 		execution: head.Begin(max(planned, header.Time)), record: b.batches.newRecord(),
-	}, nil
+	}
+	b.running.become(d)
+	return d, nil
+}
+
+// A runningDraft is the one that was worked on last. Nobody says when a draft is dropped, as with a round that
+// fails, so it is parked whenever another batch is executed. Otherwise that would have to find fresh memory.
+type runningDraft struct {
+	number uint64
+	parker func()
+}
+
+func (r *runningDraft) park() {
+	if r.parker != nil {
+		r.parker()
+	}
+	*r = runningDraft{}
+}
+
+func (r *runningDraft) become(d *Draft) {
+	if r.number != d.number {
+		r.park()
+		*r = runningDraft{d.number, d.execution.Parker()}
+	}
 }
 
 // Len returns the number of entries.
@@ -91,6 +115,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 	if total == 0 || d.room >= d.limit {
 		return nil
 	}
+	d.store.running.become(d)
 	d.reserve(total)
 	d.catchUpBeside(func() {
 		d.execution.RunAll(head, portions, func(serving, i int, result chain.Result, refusal string) bool {
@@ -208,6 +233,7 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at) || d.since > at.Seconds()) {
 		return d.redo(at)
 	}
+	d.store.running.become(d)
 	var change *ledger.Change
 	var preview *ledger.Preview
 	var attached []byte

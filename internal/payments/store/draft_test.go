@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -56,6 +57,22 @@ func TestADraftMakesTheSameBatchHoweverItsPaymentsCome(t *testing.T) {
 			wantBatch(t, b, m)
 			w.wantState(t, b.Head, m.parent)
 		}
+	}
+}
+
+func TestADroppedDraftCostsTheNextBatchNoFreshMemory(t *testing.T) {
+	const wallets, dropped = 200_000, 40
+	w := newWorld(t, wallets, 1)
+	b, tip := w.open(t, disk.NewMemory()), w.child(w.root)
+	lot := ledger.NewLot(b.chainID, tip.candidates[:1], nil)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range dropped {
+		must.Pass(t, must.Get(b.Begin(w.root.ref(), tip.Header.Time)).Append(&Serving{Lot: lot}))
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / dropped; each > wallets/4 {
+		t.Errorf("each draft took %d bytes", each)
 	}
 }
 

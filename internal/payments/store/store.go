@@ -86,6 +86,7 @@ type Store struct {
 	own         *ledger.State
 	children    []child
 	newestDraft uint64
+	running     runningDraft
 	spares      spares
 
 	loanAllowance uint64
