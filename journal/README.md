@@ -179,6 +179,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 ## The code and its tests
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
+- [splitting-large-types](splitting-large-types.md): seven types brought within 80 methods, why the code did not shrink, and the anchor's OpenAPI file.
 - [judging-transactions](judging-transactions.md): how the load, the check, the simulator and the audit learned transactions, and what they found.
 - [duties](duties.md): `Replica` in 21 duties, and typed messages.
 - [formats](formats.md): entries, batches and payments that can grow.
