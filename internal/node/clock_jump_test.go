@@ -56,13 +56,16 @@ func jumpTogether(t *testing.T, before, during func(*cluster)) *cluster {
 	before(c)
 	lead.Store(int64(time.Hour))
 	var id chain.Hash
-	// The node may have yet to notice the jump, and refuses the payment while it doubts its clock.
+	// The node may have yet to notice the jump, and may then ask for the payment again, but not refuse it for good.
 	await(c, 0, "/v1/status", func(s api.Status) bool {
 		status := 0
 		if voting(s) && jumping.Doubted() == 0 {
 			id, status = postExpiring(c, 0, 0, time.Hour)
 		}
-		return status/100 == 2
+		if status != 0 && status != http.StatusOK && status != http.StatusServiceUnavailable {
+			t.Fatalf("a payment that is dated by both clocks gets %d", status)
+		}
+		return status == http.StatusOK
 	})
 	await(c, 0, "/v1/payments/"+id.String(), final)
 	during(c)
