@@ -122,6 +122,25 @@ func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
 	}
 }
 
+func TestARolledBackPaymentIsDroppedIfAnyNodeSaysSo(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	t.Parallel()
+	const holder = witnesses + 1
+	cluster := loadtest.Start(t, holder+1)
+	record := loadInParts(t, cluster)[0].Record
+	trail := record.Trails[0]
+	record.Unsettled = []load.Unsettled{{Number: trail.Number, ID: trail.Steps[0].Receipt.ID}}
+	cluster.Lie(func(node int, answer any) {
+		if r, ok := answer.(*chain.Receipt); ok && r.ID == record.Unsettled[0].ID {
+			r.Status = map[bool]chain.Status{false: chain.StatusPending, true: chain.StatusDropped}[node == holder]
+		}
+	})
+	found := must.Get(Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance}))
+	if found.Fates[0].Status != chain.StatusDropped {
+		t.Errorf("its fate is %+v", found.Fates[0])
+	}
+}
+
 func TestRecordsKeepNoAPIKey(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	t.Parallel()

@@ -98,10 +98,37 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 		})
 	}
 	asking.Wait()
+	unexplained := a.unexplained(record)
+	for i := range nodes {
+		asking.Go(func() {
+			a.askReceipts(ctx, client, nodes[i], statuses[i], statuses[i].Fork == statuses[lead].Fork, unexplained)
+		})
+	}
+	asking.Wait()
 	for height := range a.pruned {
 		a.pruned[height] = prunedEverywhere(ctx, client, nodes, height)
 	}
 	return a
+}
+
+// unexplained lists the rolled-back payments that no witness has called settled. Only the holders of their batches may know of them.
+func (a *answers) unexplained(record *load.Record) []chain.Hash {
+	settled, open, ids := map[chain.Hash]bool{}, map[uint32]chain.Hash{}, []chain.Hash{}
+	for _, answer := range a.receipts {
+		settled[answer.receipt.ID] = settled[answer.receipt.ID] || answer.receipt.Status.Settled()
+	}
+	for _, payment := range record.Unsettled {
+		if !settled[payment.ID] {
+			open[payment.Number] = payment.ID
+		}
+	}
+	eachPayment(record, anyBlock, func(_ *load.Block, number uint32, _ bool) {
+		if id, isOpen := open[number]; isOpen {
+			ids = append(ids, id)
+			delete(open, number)
+		}
+	})
+	return ids
 }
 
 // prunedEverywhere reports whether some node has pruned a block and none serves it.
@@ -182,6 +209,10 @@ func (a *answers) ask(ctx context.Context, client *load.Client, node string, sta
 			})
 		}
 	}
+	a.askReceipts(ctx, client, node, status, current, ids)
+}
+
+func (a *answers) askReceipts(ctx context.Context, client *load.Client, node string, status api.Status, current bool, ids []chain.Hash) {
 	for _, id := range ids {
 		if receipt, err := client.Receipt(ctx, node, id); a.answered(err) && (current || receipt.Status.Settled()) {
 			a.keep(receipt.Height, func() { a.receipts = append(a.receipts, receiptAnswer{node, receipt, status}) })
