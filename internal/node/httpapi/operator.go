@@ -115,7 +115,8 @@ type look struct {
 type lastOverview struct {
 	mu sync.Mutex
 	look
-	taken time.Time
+	// A look is as old as its beginning, since the process may be frozen in the middle.
+	begun time.Time
 }
 
 func (con *console) getOverview(c *call) error {
@@ -147,13 +148,13 @@ func (con *console) overview(ctx context.Context) (Overview, error) {
 }
 
 func (con *console) look(ctx context.Context) (look, error) {
-	last := &con.last
+	last, asked := &con.last, time.Now()
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if time.Since(last.taken) < overviewAge {
+	if asked.Sub(last.begun) < overviewAge {
 		return last.look, nil
 	}
-	summary := con.summary()
+	begun, summary := time.Now(), con.summary()
 	o := Overview{
 		ChainID: con.chainID, Name: con.Genesis.Name, Node: con.Key, Signer: con.Contact.Signer(), Now: chain.TimeOf(time.Now()),
 		FirstHeight: summary.FirstHeight, PendingPayments: con.History.Pending(), OrphanedPayments: summary.Orphaned,
@@ -193,7 +194,7 @@ func (con *console) look(ctx context.Context) (look, error) {
 	con.noteAcknowledged(&o, &last.overview)
 	validators := o.countVotes(voters)
 	validators.Candidates = candidates
-	last.look, last.taken = look{o, validators, rules}, time.Now()
+	last.look, last.begun = look{o, validators, rules}, begun
 	return last.look, nil
 }
 

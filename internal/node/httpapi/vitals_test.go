@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
@@ -28,6 +30,22 @@ func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
+}
+
+func TestALookThatAFreezeInterruptsIsNotUsedAgain(t *testing.T) {
+	n := newTestNode(t)
+	onLoop := n.server.OnLoop
+	n.server.OnLoop = func(ctx context.Context, f func(Replica)) error {
+		defer time.Sleep(overviewAge)
+		return onLoop(ctx, f)
+	}
+	if o := must.Get(n.server.console.overview(t.Context())); !o.Ready {
+		t.Fatal("it is not ready before the freeze")
+	}
+	n.History.Writer.SetState(history.State{})
+	if o := must.Get(n.server.console.overview(t.Context())); o.Ready {
+		t.Error("it says that it is ready, as it was before the freeze")
+	}
 }
 
 func TestANodeWarnsOfALedgerThatOutgrowsItsMemory(t *testing.T) {
