@@ -117,6 +117,7 @@ func (r *Report) addPart(part Part) {
 	sum.GaveUp += traffic.GaveUp
 	sum.Abandoned += traffic.Abandoned
 	sum.Respends += traffic.Respends
+	sum.Raced += traffic.Raced
 	sum.WorstDelayMS = max(sum.WorstDelayMS, traffic.WorstDelayMS)
 	if part.Inspection != nil {
 		r.inspected = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.inspected, part.Inspection.Nodes))))

@@ -147,6 +147,8 @@ type Traffic struct {
 	Duplicates int `json:"duplicates"`
 	Resends    int `json:"resends"`
 	Respends   int `json:"respends"`
+	// Raced counts the respends that were posted before their payment was back.
+	Raced int `json:"raced,omitempty"`
 	// GaveUp counts the payments that their clients stopped sending.
 	GaveUp int `json:"gave_up,omitempty"`
 	// Abandoned counts the payments behind a gap that nodes accepted before the load began.

@@ -106,7 +106,9 @@ func (r *run) confirm(ctx context.Context, node int, fork chain.Fork, p place) (
 func (r *run) onReset(ctx context.Context, fork chain.Fork, first chain.Height) {
 	var discarded []Batch
 	var last chain.Height
+	var known int
 	r.with(func() {
+		known = len(r.record.Batches)
 		if last = r.height; fork > r.fork {
 			discarded = r.batchesIn(first, last)
 			r.rolledBack = countPayments(discarded)
@@ -116,21 +118,30 @@ func (r *run) onReset(ctx context.Context, fork chain.Fork, first chain.Height) 
 	if len(discarded) > 0 {
 		r.say("reset to fork %d: a node discarded blocks %d to %d", fork, first, last)
 		r.tasks.Go(func() {
-			if r.HoldersAway == nil || !r.HoldersAway() || r.awaitRolledBack(ctx) {
+			if r.HoldersAway == nil || !r.HoldersAway() || r.awaitReplay(ctx, discarded, known) {
 				r.meddle(ctx, discarded)
 			}
 		})
 	}
 }
 
-// awaitRolledBack reports whether the new fork has every rolled-back payment before ctx ends.
-func (r *run) awaitRolledBack(ctx context.Context) bool {
-	for len(r.unsettledIf(1, func(_ uint32, s *slot) bool { return s.seen })) > 0 {
-		if !pause(ctx, meddleGap) {
-			return false
+// awaitReplay reports whether, before ctx ends, a batch after the known ones has a discarded payment, or none is owed.
+func (r *run) awaitReplay(ctx context.Context, discarded []Batch, known int) bool {
+	owed := map[uint32]bool{}
+	for _, p := range sample(discarded, probeSize) {
+		owed[p.number] = true
+	}
+	hasOwed := func(b Batch) bool {
+		return slices.ContainsFunc(b.Paid, func(number uint32) bool { return owed[number] })
+	}
+	for pause(ctx, meddleGap) {
+		var news []Batch
+		r.with(func() { news, known = r.record.Batches[known:], len(r.record.Batches) })
+		if slices.ContainsFunc(news, hasOwed) || len(r.unsettledIf(1, func(_ uint32, s *slot) bool { return s.seen })) == 0 {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // meddle resends rolled-back payments, and tries to spend their nonces on others.
@@ -152,6 +163,8 @@ func (r *run) meddle(ctx context.Context, discarded []Batch) {
 		payments := r.signAgain(some)
 		r.expect(payments)
 		r.scatter(ctx, payments)
+		raced := r.unsettledIf(len(some), func(number uint32, _ *slot) bool { return slices.Contains(some, number|Respent) })
+		r.with(func() { r.record.Traffic.Raced += len(raced) })
 		if !pause(ctx, meddleGap) {
 			return
 		}

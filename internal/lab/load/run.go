@@ -40,7 +40,7 @@ type Config struct {
 	Crowd bool
 	// At each reset, Resend rolled-back payments are sent again, and the nonces of Respend are spent on others.
 	Resend, Respend int
-	// HoldersAway is optional. If it holds at a reset, those two wait for the replay, since a rival that comes before any holder wins by design.
+	// HoldersAway is optional. If it holds at a reset, those two wait until the replay has begun, since a rival that comes before any holder wins by design.
 	HoldersAway func() bool
 	// Storm is status and receipt queries a second, over all parts. In a drill it starts with the registrations.
 	Storm int

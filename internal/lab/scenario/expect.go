@@ -21,6 +21,7 @@ type Expect struct {
 	MinSplit              tomlfile.Duration `toml:"min_split"`
 	MinReplayP99          tomlfile.Duration `toml:"min_replay_p99"`
 	MinRespends           int               `toml:"min_respends"`
+	MinRaced              int               `toml:"min_raced"`
 	MinRenewals           int               `toml:"min_renewals"`
 	MinJobsRolledBack     int               `toml:"min_jobs_rolled_back"`
 	MinCapturesRolledBack int               `toml:"min_captures_rolled_back"`
@@ -106,6 +107,7 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 		unmet = append(unmet, err)
 	}
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
+	want(o.Traffic.Raced >= e.MinRaced, "%d respends came before their payment was back, fewer than %d", o.Traffic.Raced, e.MinRaced)
 	want(o.renewals >= e.MinRenewals, "%d orders were renewed, fewer than %d", o.renewals, e.MinRenewals)
 	jobs := cmp.Or(o.Jobs, &check.Jobs{})
 	want(jobs.Unended == 0, "%d jobs never ended", jobs.Unended)
