@@ -22,7 +22,8 @@ repro(async () => {
     let amount = k.name === 'FEES' && R() < .8 ? Math.max(0, k.has - 1) : pick([5, 20, 60, 95, Math.max(0, k.has - 1)]), p, what, rival;
     if (x < .22) { const d = pick(g.keys); await becomes(at, await deposit(c, `d${ids++}`, d, 100), 'committed'); d.open = true; return g.steps.push({ what: `deposit 100 to ${d.name}` }); }
     if (gap && x < .4) { const d = pick(g.keys); await send(at, p = sign(c.chain, g.funder, d, 100), 'committed'); d.open = true; return g.steps.push({ what: `blocked 100 to ${d.name}`, p, was: 'committed', rival: sign(c.chain, g.funder, g.funder, 0, { nonce: p.body.nonce }) }); }
-    if (k.nonce && !k.converted) {
+    if (k.converted) return; // nodes take its orders only once the conversion is final, and proofs are held
+    if (k.nonce) {
       if (R() < .85) { p = sign(c.chain, k, to, amount); what = 'nonce'; }
       else { if (k.has < 20) return; p = sign(c.chain, k, k, amount = 0, { nonce: 2 ** 51 + 2 ** 50, expires: g.date - 1 + 1200, reference: k.nonce }); what = 'conversion'; k.converted = true; }
       rival = sign(c.chain, k, k, 0, { nonce: k.converted ? k.nonce : p.body.nonce, reference: 1 });
