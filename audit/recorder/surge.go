@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A surge sends under maxSurge payments a second, so that the record stays small enough to check.
+	// maxSurge is the most payments a second that a surge sends, so that the record stays small enough to check.
 	maxSurge    = 20_000
 	surgeLength = 10 * time.Second
 
@@ -46,7 +46,7 @@ func (r *Recorder) sentAndWaiting(before record.Time) (count int) {
 func (r *Recorder) surge(ctx, after context.Context, p *payer) {
 	g := r.Net.Genesis
 	rate := 2 * float64(g.MaxBatch) / max(g.BlockInterval, tick).Seconds()
-	if rate >= maxSurge {
+	if rate > maxSurge {
 		r.Say("no surge: blocks can take %.0f payments a second", rate/2)
 		return
 	}
