@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
 )
 
 // probe makes each call whose answer depends on whether the node is cut off, even if it is.
@@ -24,10 +26,11 @@ func (r *Recorder) probe(ctx context.Context, node int) {
 
 	r.mu.Lock()
 	sent := r.record.Sent
+	i := slices.IndexFunc(sent, func(p spec.Payment) bool { return !r.till.patients[p.From] }) // nobody may resend theirs
 	r.mu.Unlock()
-	if len(sent) > 0 {
-		r.post(ctx, node, sent[:1], false)
-		answer, err := r.askReceipt(ctx, node, sent[0].Digest(r.Chain), "")
+	if i >= 0 {
+		r.post(ctx, node, sent[i:i+1], false)
+		answer, err := r.askReceipt(ctx, node, sent[i].Digest(r.Chain), "")
 		r.addProbe(record.Probe{Call: answer.Call, Kind: record.Read}, err)
 	}
 }
