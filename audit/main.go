@@ -71,10 +71,10 @@ func parsePlan(flags *flag.FlagSet) (p plan) {
 }
 
 // play records a run. The cluster is nil if faults are someone else's business.
-func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster) (*record.Record, error) {
+func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster) (*recorder.Recorder, *record.Record, error) {
 	r, err := recorder.Start(ctx, net, p.seed, p.liars)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	recorder.Await(ctx, time.Minute, func() bool { return r.Terms().Checkpoint.Height > 0 })
 	clients, endClients := context.WithCancel(ctx)
@@ -88,7 +88,7 @@ func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster
 	defer endSurvey()
 	surveyErr := r.Survey(survey)
 	r.Say("done")
-	return r.Stop(), errors.Join(troubleErr, surveyErr)
+	return r, r.Stop(), errors.Join(troubleErr, surveyErr)
 }
 
 // trouble makes the load, the resets and the faults. One last reset follows the
@@ -134,6 +134,9 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 		return r.Terms().Fork > fork
 	})
 	endResets()
+	if cluster != nil {
+		rulesErr = errors.Join(rulesErr, r.ChangeRules(ctx, map[string]string{"close_after": "10s"}, 0))
+	}
 	recorder.Sleep(ctx, 20*time.Second) // with the settling, the promised 30 s
 	endLoad()
 	group.Wait()
@@ -151,7 +154,10 @@ func local(ctx context.Context, flags *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	r, err := p.play(ctx, cluster.Net, cluster)
+	watcher, r, err := p.play(ctx, cluster.Net, cluster)
+	if r != nil {
+		err = errors.Join(err, cluster.CloseChain(ctx, watcher))
+	}
 	crashes := cluster.Close()
 	if r == nil {
 		return err
@@ -174,7 +180,7 @@ func remote(ctx context.Context, flags *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	r, err := p.play(ctx, net, nil)
+	_, r, err := p.play(ctx, net, nil)
 	if r == nil {
 		return err
 	}

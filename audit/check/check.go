@@ -24,6 +24,7 @@ const (
 	Orders        Promise = "orders"
 	Transactions  Promise = "transactions"
 	Escrow        Promise = "escrow"
+	Postings      Promise = "postings"
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
 	Proofs        Promise = "proofs"
@@ -94,7 +95,9 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkLedger()
 	a.checkYields()
 	a.checkEscrow()
+	a.checkForces()
 	a.checkClosing()
+	a.checkFeed()
 	a.checkAccounts()
 	a.checkOrders()
 	a.checkOrderLists()

@@ -59,3 +59,37 @@ func TestDoctoredClosingsFail(t *testing.T) {
 		}},
 	})
 }
+
+// withEnding loads what the feed, the forced withdrawals and the closing need of a short real run with no fault.
+func withEnding(t *testing.T) *record.Record { return load(t, "testdata/record-v12-ending.json.gz") }
+
+func TestRecordWithAnEndingKeepsItsRules(t *testing.T) {
+	report := Run(withEnding(t), Options{})
+	if found := slices.Concat(report.Violations[Escrow], report.Violations[Postings], report.Violations[Ledger], report.Violations[Interface]); len(found) > 0 {
+		t.Errorf("%.200q", found)
+	}
+	for _, name := range []string{"postings in the feed", "forced withdrawals paid", "payouts of deposits", "last claims refused", "last claims that came again"} {
+		if report.Counts[name] == 0 {
+			t.Error("no", name)
+		}
+	}
+}
+
+func lastClaim(r *record.Record, refused bool) *record.LastClaim {
+	return find(r.Ending.Claims, func(c record.LastClaim) bool {
+		return refused && c.Code == "bad_proof" || !refused && c.Paid.Amount > 0
+	})
+}
+
+func TestDoctoredEndingsFail(t *testing.T) {
+	failEach(t, withEnding, []doctoring{
+		{"a replaced key's claim taken", Escrow, "do not control it", func(r *record.Record) { lastClaim(r, true).Code = "" }},
+		{"a controller's claim refused", Escrow, "rightful claim", func(r *record.Record) { lastClaim(r, false).Code = "bad_proof" }},
+		{"a second address paid", Escrow, "rightful claim", func(r *record.Record) { lastClaim(r, false).Paid.To[0]++ }},
+		{"a payout to nobody's address", Escrow, "has asked for", func(r *record.Record) { lastClaim(r, false).To[0]++ }},
+		{"a payout not listed", Escrow, "other payouts", func(r *record.Record) { r.Ending.Listed = r.Ending.Listed[1:] }},
+		{"money left over", Escrow, "that are owed", func(r *record.Record) { r.Ending.Books.Closed.Balance++ }},
+		{"an entry left out", Interface, "signed and chained", func(r *record.Record) { r.Ending.Log = r.Ending.Log[1:] }},
+		{"another last ledger", Coverage, "did not close", func(r *record.Record) { r.Ending.Batch.LedgerRoot[0]++; r.Batches = r.Batches[:1] }},
+	})
+}

@@ -70,6 +70,12 @@ func (a *audit) checkCoverage(options Options) {
 			wanted = append(wanted, "transactions anchored: "+kind)
 		}
 	}
+	if a.Version > 11 && a.Wallets < len(a.Opening.Order) {
+		wanted = append(wanted, "postings in the feed", "forced withdrawals paid", "forced withdrawals refused to a stranger")
+	}
+	if a.Version > 11 && options.EveryFault {
+		wanted = append(wanted, "closings", "payouts", "payouts of deposits", "last claims that came again", "last claims refused")
+	}
 	if a.Version > 8 {
 		wanted = append(wanted, "transactions rolled back", "transactions dropped: replaced", "transactions refused: funds",
 			"lasting records paid", "lasting records cancelled", "proofs of records", "postings paged")

@@ -63,6 +63,10 @@ func (a *audit) feeOf(batch spec.Batch, entry spec.Result) uint64 {
 	if entry.OfTransaction() {
 		return a.fees[[2]spec.Hash{batch.ID, entry.ID}]
 	}
+	if entry.IsForced() && entry.Paid {
+		rules := cmp.Or(a.stateAfter(batch.Parent), a.Opening).Rules(&a.Genesis)
+		return rules.Fee + rules.OpeningFee
+	}
 	return a.rulesOf(batch).Charge(entry)
 }
 

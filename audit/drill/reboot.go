@@ -23,7 +23,9 @@ func (s *saboteur) reboot(ctx context.Context, nodes []int) (err error) {
 	for _, node := range nodes {
 		s.nodes[node].kill()
 		name := spec.H("kestrel/witness/v1", []spec.Hash{s.Net.Genesis.ChainID(), s.Net.Nodes[node].Key})
-		err = errors.Join(err, os.RemoveAll(fmt.Sprintf("/dev/shm/kestrel-%d/%x", os.Geteuid(), name[:])))
+		err = errors.Join(err, os.RemoveAll(fmt.Sprintf("%s/%x", sharedMemory(), name[:])))
 	}
 	return errors.Join(err, s.restart(ctx, nodes, between(s.random, 0, 3*time.Second)))
 }
+
+func sharedMemory() string { return fmt.Sprint("/dev/shm/kestrel-", os.Geteuid()) }

@@ -16,7 +16,8 @@ import (
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
 // Version 4 lacks orders, version 5 the escrow, and version 6 the anchor's group, timings and the followers' tree.
 // Version 7 lacks lookups and lists of orders, pages of movements, and histories. Version 8 lacks transactions, version 9 suspensions, and version 10 grants.
-const Version = 11
+// Version 11 lacks the feed, forced withdrawals and the ending.
+const Version = 12
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -92,6 +93,9 @@ type Record struct {
 	Claims        []Claim
 	Books         []Books
 	MovementPages []MovementPage
+	Forces        []Force
+	Ending        *Ending
+	Feed          []FeedPage
 
 	Polls    []Poll
 	Blocks   []Block

@@ -40,6 +40,7 @@ func (r *Recorder) startGrantor(ctx, after context.Context) {
 		account:   spec.Wallet(fmt.Sprint("audit-grantor-", time.Now().UnixNano()), 0), user: spec.Wallet("audit-user", 0),
 	}
 	g.board = []spec.Signer{g.account}
+	add(r, &r.controllers, ownWarrantor(g.account), warrantor{g.account.Key(), spec.AnyOf(1, g.user), []spec.Signer{g.user}})
 	r.every(ctx, time.Second, func() {
 		r.busyWorkers.Add(1)
 		defer r.busyWorkers.Add(-1)
@@ -106,6 +107,7 @@ func (g *grantor) race(ctx context.Context, revocation deed, right spec.Right, s
 func (g *grantor) replaceKeys(ctx context.Context) {
 	keys := []spec.Signer{spec.NewPasskey(), spec.Wallet("audit-board", 2*g.rounds), spec.Wallet("audit-board", 2*g.rounds+1)}
 	next := spec.AnyOf(2, keys...)
+	add(g.Recorder, &g.controllers, warrantor{g.account.Key(), next, keys})
 	g.race(ctx, g.change("control", spec.Change{Control: &next}), g.controller, g.board...)
 	g.controller, g.board = spec.Right{Keyholders: next}, keys[g.rounds%2:][:2]
 }

@@ -76,6 +76,7 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	r.startClerks(ctx, after, p)
 	r.startTreasurers(ctx, after, p)
 	r.startGrantor(ctx, after)
+	r.startForcer(ctx, after)
 	r.startStopwatches(ctx, after, p)
 	resending := r.Random(2)
 	r.every(after, time.Second, func() { r.send(after, resending, r.stale()) })

@@ -46,7 +46,40 @@ func (r *Recorder) postingsPager() *pager {
 	}}
 }
 
-// turnPage says whether it reached the end of what this node has.
+// A turner reads a next page, and says whether it reached the end of what this node has.
+type turner func(ctx context.Context, node int) (last bool)
+
+// feedReader reads all postings as a back office would. Now and then it stops within a page, and goes on from a posting's own cursor.
+func (r *Recorder) feedReader() turner {
+	var reading sync.Mutex
+	query, random := url.Values{"timeout": {"0s"}}, r.Random(7)
+	return func(ctx context.Context, node int) bool {
+		reading.Lock()
+		defer reading.Unlock()
+		var answer struct {
+			record.FeedPage
+			Next string
+			More bool
+		}
+		query.Set("limit", fmt.Sprint(1+random.IntN(3000)))
+		call, err := r.ask(ctx, node, "/v1/postings?"+query.Encode(), nil, &answer)
+		if codeOf(err) == "bad_request" {
+			r.Surprise("node %d refused the feed's cursor %q: %v", node, query.Get("cursor"), err)
+		}
+		if err != nil {
+			return false
+		}
+		if n := len(answer.Postings); n > 0 && random.IntN(4) == 0 {
+			answer.Postings, answer.More = answer.Postings[:1+random.IntN(n)], true
+			answer.Next = answer.Postings[len(answer.Postings)-1].Cursor
+		}
+		query.Set("cursor", answer.Next)
+		answer.Call = call
+		add(r, &r.record.Feed, answer.FeedPage)
+		return !answer.More
+	}
+}
+
 func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool) {
 	if !r.LastPoll(node).Ready {
 		return false
@@ -77,9 +110,9 @@ func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool)
 	return !answer.More
 }
 
-func (r *Recorder) finishPages(ctx context.Context, p *pager, nodes []int, height uint64) {
+func (r *Recorder) finishPages(ctx context.Context, turn turner, nodes []int, height uint64) {
 	for try := 0; len(nodes) > 0 && Sleep(ctx, 20*time.Millisecond); try++ {
-		if node := nodes[try%len(nodes)]; r.LastPoll(node).FinalHeight >= height && r.turnPage(ctx, p, node) {
+		if node := nodes[try%len(nodes)]; r.LastPoll(node).FinalHeight >= height && turn(ctx, node) {
 			return
 		}
 	}

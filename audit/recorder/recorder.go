@@ -40,7 +40,9 @@ type Recorder struct {
 	batches  map[spec.Hash]bool
 	liars    map[int]record.Time // since when
 	till     till
-	pagers   []*pager
+	turners  []turner
+	// controllers has all who have signed for an account besides the wallets.
+	controllers []warrantor
 }
 
 // Start checks that the anchor runs the expected chain, and begins to watch.
@@ -89,10 +91,15 @@ func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Re
 	}
 	histories := &r.record.Histories
 	*histories = [2]record.History{{Address: r.clerks()[1].Key(), Sent: true}, {Address: spec.ExitOf(claimantAt(0))}}
-	r.pagers = []*pager{r.accountPager(), r.watchlistPager(), r.historyPager(&histories[0]), r.historyPager(&histories[1]), r.postingsPager()}
-	for i, p := range r.pagers {
+	for _, p := range []*pager{r.accountPager(), r.watchlistPager(), r.historyPager(&histories[0]), r.historyPager(&histories[1]), r.postingsPager()} {
+		r.turners = append(r.turners, func(ctx context.Context, node int) bool { return r.turnPage(ctx, p, node) })
+	}
+	if net.Wallets <= maxWallets {
+		r.turners = append(r.turners, r.feedReader())
+	}
+	for i, turn := range r.turners {
 		paging := r.Random(5 + 3000*uint64(i))
-		r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, p, r.anyNode(paging)) })
+		r.every(ctx, 100*time.Millisecond, func() { turn(ctx, r.anyNode(paging)) })
 	}
 	return r, nil
 }

@@ -64,8 +64,8 @@ func (r *Recorder) Survey(ctx context.Context) error {
 			r.surveyArchive(ctx, &group, node, sent)
 		}
 	}
-	for _, p := range r.pagers {
-		group.Go(func() { r.finishPages(ctx, p, nodes, survey.Height) })
+	for _, turn := range r.turners {
+		group.Go(func() { r.finishPages(ctx, turn, nodes, survey.Height) })
 	}
 	group.Wait()
 

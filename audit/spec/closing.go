@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"maps"
@@ -21,6 +22,16 @@ type Payout struct {
 	To      Hash   `json:"to"`
 	Deposit string `json:"deposit"`
 	Amount  uint64 `json:"amount,string"`
+}
+
+// ClosingID is that of the entry that closes a chain.
+func (e Entry) ClosingID(chain Hash) Hash {
+	return H("kestrel/closing/v1", []Hash{chain, sha256.Sum256(e.Fact.Body)})
+}
+
+// ClaimHash is what a controller signs to have its account paid out.
+func ClaimHash(chain, closing, account, to Hash) Hash {
+	return H("kestrel/claim/v1", []Hash{chain, closing, account, to})
 }
 
 func bodyOf[T any](e Entry, kind string) *T {

@@ -15,6 +15,24 @@ type Forcing struct {
 	Yields     bool     `json:"yields"`
 }
 
+// ForceHash is what an account's controller signs, given a proof with so many movements.
+func (m Movement) ForceHash(chain Hash, expiry, movements uint64) Hash {
+	f := m.Forcing
+	return H("kestrel/force/v1", []Hash{chain, f.From, m.To}, m.Amount, m.Reference, f.Order.Series, f.Order.Number, f.MaxFee, expiry, movements)
+}
+
+// Transfer is the only one of a forced withdrawal's order.
+func (m Movement) Transfer() Transfer {
+	transfer := Transfer{To: ExitOf(m.To), Amount: m.Amount}
+	copy(transfer.Reference[24:], appendNumber(nil, m.Reference, 8))
+	return transfer
+}
+
+// IsForced says whether an entry is a forced withdrawal's.
+func (p Payment) IsForced() bool {
+	return p.Nonce > openingNonce && p.Nonce < openingNonce+changeNumbers
+}
+
 // staleByte is the one of an entry's signature that is 1 if its batch was made after a later reset.
 const staleByte = len(Signature{}) - 1
 
@@ -29,7 +47,8 @@ func (f Forcing) signature() (s Signature) {
 
 // force believes the failure of one that yields, since only a node knows which orphans are still owed.
 // The audit's accounts keep their own keys.
-func (l *Ledger) force(rules Rules, entry Result, f Forcing, stale bool) error {
+func (l *Ledger) force(rules Rules, entry Result, m Movement, stale bool) error {
+	f := m.Forcing
 	f.Order.Payer = f.From
 	payer, exists := l.Accounts[f.From]
 	record, fee := l.RecordOf(KindOrder, f.Order), rules.Fee+rules.OpeningFee
@@ -43,9 +62,7 @@ func (l *Ledger) force(rules Rules, entry Result, f Forcing, stale bool) error {
 	if l.Cutover(f.From) != Never {
 		payer.Nonce |= converted | noPlain
 	}
-	transfer := Transfer{To: entry.To, Amount: entry.Amount}
-	copy(transfer.Reference[24:], appendNumber(nil, entry.Reference, 8))
-	order := Envelope{Root: (&Transaction{Transfers: []Transfer{transfer}}).leaf(), Steps: 1, Total: entry.Amount}
+	order := Envelope{Root: (&Transaction{Transfers: []Transfer{m.Transfer()}}).leaf(), Steps: 1, Total: entry.Amount}
 	l.Records.set(record, append([]byte{StatePaid}, order.Terms()...))
 	l.Accounts[f.From] = Account{payer.Balance - entry.Amount - fee, payer.Nonce}
 	l.Credit(entry.To, entry.Amount)

@@ -63,7 +63,8 @@ func (c Change) encoded() (data []byte) {
 	return data
 }
 
-func ownKey(account Hash) Keyholders { return Keyholders{1, []Keyholder{{ed25519Scheme, account}}} }
+// OwnKey is the controller of an account that has named no other.
+func OwnKey(account Hash) Keyholders { return Keyholders{1, []Keyholder{{ed25519Scheme, account}}} }
 
 // UnderGrant says whether the payer's controller need not have signed.
 func (e *Envelope) UnderGrant() bool { return e.Right.Grant != OrderKey{} }
@@ -73,7 +74,7 @@ func (e *Envelope) Sponsored() bool { return e.Sponsor != Hash{} }
 
 func (e *Envelope) keyholders() Keyholders {
 	if e.Right.Keyholders.Keys == nil {
-		return ownKey(e.Payer)
+		return OwnKey(e.Payer)
 	}
 	return e.Right.Keyholders
 }
@@ -111,7 +112,7 @@ func SignAs(e Envelope, rows []Transfer, change Change, signers ...Signer) *Tran
 
 func (t *Transaction) consents() []Consent {
 	if t.Consents == nil {
-		return []Consent{{By: ownKey(t.Payer).Keys[0], Signature: t.Signature}}
+		return []Consent{{By: OwnKey(t.Payer).Keys[0], Signature: t.Signature}}
 	}
 	return t.Consents
 }
@@ -119,7 +120,7 @@ func (t *Transaction) consents() []Consent {
 func (t *Transaction) signatures() (data []byte, enough bool) {
 	data, enough = t.keyholders().signed(t.consents())
 	if t.Sponsored() {
-		more, sponsored := ownKey(t.Sponsor).signed(t.consents())
+		more, sponsored := OwnKey(t.Sponsor).signed(t.consents())
 		return append(data, more...), enough && sponsored
 	}
 	return data, enough
@@ -160,11 +161,11 @@ func (l *Ledger) grant(key OrderKey) (_ granted, exists bool) {
 }
 
 func (l *Ledger) authorize(t *Transaction) error {
-	if _, exists := l.Accounts[t.Sponsor]; t.Sponsored() && (!exists || l.Cutover(t.Sponsor) == Never || !l.controls(t.Sponsor, ownKey(t.Sponsor))) {
+	if _, exists := l.Accounts[t.Sponsor]; t.Sponsored() && (!exists || l.Cutover(t.Sponsor) == Never || !l.Controls(t.Sponsor, OwnKey(t.Sponsor))) {
 		return fmt.Errorf("%w: its sponsor can't be one", ErrNoRight)
 	}
 	switch g, exists := l.grant(t.Right.Grant); {
-	case !t.UnderGrant() && !l.controls(t.Payer, t.keyholders()):
+	case !t.UnderGrant() && !l.Controls(t.Payer, t.keyholders()):
 		return fmt.Errorf("%w: they are not the controller", ErrNoRight)
 	case !t.UnderGrant():
 	case !exists || !bytes.Equal(g.Keyholders.bytes(), t.keyholders().bytes()) || t.Expiry > g.End:
@@ -176,8 +177,9 @@ func (l *Ledger) authorize(t *Transaction) error {
 	return nil
 }
 
-func (l *Ledger) controls(account Hash, k Keyholders) bool {
-	controller := ownKey(account).bytes()
+// Controls says whether some keyholders are the account's controller.
+func (l *Ledger) Controls(account Hash, k Keyholders) bool {
+	controller := OwnKey(account).bytes()
 	if settings := l.Records[l.RecordOf(KindSettings, OrderKey{Payer: account})]; settings != nil && settings[4] > 0 {
 		controller = settings[4:]
 	}

@@ -128,3 +128,13 @@ func (k Keyholders) signed(consents []Consent) (data []byte, enough bool) {
 	}
 	return data, left == 0
 }
+
+// Warrant shows that some keyholders have signed a hash.
+func (k Keyholders) Warrant(hash Hash, signers ...Signer) Hex {
+	var consents []Consent
+	for _, s := range signers {
+		consents = append(consents, s.Approve(hash))
+	}
+	signatures, _ := k.signed(consents)
+	return append(k.bytes(), signatures...)
+}
