@@ -208,7 +208,7 @@ func (v *caller) prove(ctx context.Context) {
 	now := func() chain.Time { return chain.TimeOf(time.Now()) }
 	blocks, _ := v.turns.Step(&prover.View{
 		Now: now(), Self: v.key.Public(), Head: v.head, Checkpoint: v.checkpoint, PerSecond: int(time.Second / *interval),
-		Rota: v.rota, Present: func(chain.Key) bool { return true },
+		Rota: v.rota, Present: func(chain.Key) bool { return true }, Cedes: func(chain.Key) bool { return false },
 	})
 	if blocks.Limit == 0 {
 		return

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/cede"
+	"harbor.example/kestrel/internal/replica/duty/status"
 )
 
 // withDeputies has a small set behave as a large one does.
@@ -104,33 +105,40 @@ func (w *world) couldClaimNext(n *node) bool {
 
 var always = wire.Heights{Until: 1 << 40}
 
-func TestFarAndStallingValidatorsCedeTheirTurnsAtNoCost(t *testing.T) {
+func TestFarAndStallingValidatorsCedeTheirTurns(t *testing.T) {
 	t.Parallel()
 	play(t, 2, withDeputies, func(w *world) {
 		robbed := w.site(0)[0]
 		w.rob(robbed, 0.4)
 		turns, d := w.watchFirstTurns(), w.beginDay(nil)
 		w.runFor(3 * time.Second)
-		noSetback, ceded := w.expectNoSetback(robbed), 0
-		pulled, missed := statusOf(robbed).Counters.BatchesPulled, uint64(0)
+		before, ceded := map[*node]status.Counters{}, 0
+		each(w.nodes, func(n *node) { before[n] = statusOf(n).Counters })
+		var missed, passedOver uint64
 		for range 60 {
+			began := w.now
 			drawn, proposer := turns.next()
 			if robbed.process.replica.Height.Number+2 <= w.model.head().Height {
 				missed++ // a node that sleeps through several heights can't keep their parts
 			}
-			if cede.IsKept(w.model.head().Height) {
+			switch isKept := cede.IsKept(w.model.head().Height); {
+			case isKept && drawn == robbed && proposer == nil && saysSlow(robbed):
+				passedOver++
+				w.expect(w.now.Sub(began) <= 220*time.Millisecond, "passing a turn over took %s", w.now.Sub(began))
+			case isKept:
 				w.expect(proposer == drawn, "%s has the kept turn of %s", proposer, drawn)
-			} else {
-				w.expect(proposer != robbed && siteOf(proposer.index) != 3, "%s has proposed", proposer)
-			}
-			if drawn != proposer {
+			case proposer == robbed || siteOf(proposer.index) == 3:
+				w.expect(false, "%s has proposed", proposer)
+			case drawn != proposer:
 				ceded++
 			}
 		}
 		w.expect(ceded > 10, "%d turns were ceded", ceded)
-		noSetback()
-		pulled = statusOf(robbed).Counters.BatchesPulled - pulled
-		w.expect(pulled <= missed, "the stalling machine pulled %d batches, and slept through %d", pulled, missed)
+		for _, n := range w.nodes {
+			rounds, pulled := statusOf(n).Counters.ExtraRounds-before[n].ExtraRounds, statusOf(n).Counters.BatchesPulled-before[n].BatchesPulled
+			w.expect(rounds <= passedOver, "%s saw %d more rounds, and %d turns were passed over", n, rounds, passedOver)
+			w.expect(pulled == 0 || (n == robbed && pulled <= missed), "%s pulled %d batches, and the stalling machine slept through %d", n, pulled, missed)
+		}
 		d.crowd.stopped = true
 	})
 }
