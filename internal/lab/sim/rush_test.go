@@ -16,6 +16,7 @@ var (
 	rushCost       = flag.Duration("rush-cost", 12*time.Microsecond, "the time that a payment takes of all a machine's cores")
 	rushRobbed     = flag.Bool("rush-robbed", true, "whether the hosts take the machines' time")
 	rushBatch      = flag.Int("rush-batch", 1<<19, "its max_batch; a lower one scales a busy chain down, with the rates")
+	rushLosesSite  = flag.Bool("rush-loses-site", false, "whether the central site goes silent half a second into it")
 	rushSeed       = flag.Uint64("rush-seed", 0, "the seed of BenchmarkRush")
 )
 
@@ -23,7 +24,7 @@ var (
 func cardDay(validators int, each time.Duration) func(*plan) {
 	return func(p *plan) {
 		calmDay(validators)(p)
-		p.maxBatch, p.extraWallets, p.unevenStake, p.ledgerWaits = 1<<19, 20_000, true, true
+		p.maxBatch, p.extraWallets, p.ledgerWaits = 1<<19, 20_000, true
 		p.signatureTime, p.paymentTime, p.kilobyteTime, p.messageTime = each/2, each/2, 2*time.Microsecond, 30*time.Microsecond
 	}
 }
@@ -43,6 +44,10 @@ func BenchmarkRush(b *testing.B) {
 		crowd.offer(*rushFrom, 4*time.Second)
 		began, ends := w.now, w.now.Add(*rushFor)
 		crowd.rate = *rushTo
+		if *rushLosesSite {
+			crowd.shunned = w.site(0)
+			w.after(500*time.Millisecond, func() { w.cut(crowd.shunned, false, false) })
+		}
 		var blocks []string
 		for w.now < ends.Add(time.Second) {
 			w.commitBlocks(1)
