@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 )
 
@@ -19,8 +20,8 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
-	// overflowedAt is when offers last outgrew their budget, and so went to the owners.
-	overflowedAt chain.Time
+	// A part that spends the offers' budget warns of a rush until warnedUntil. overflowedAt is when such a batch last committed.
+	warnedUntil, overflowedAt chain.Time
 	// lagging says that the last batch left runs waiting which were old enough to be confirmed.
 	lagging bool
 	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
@@ -28,7 +29,9 @@ type traffic struct {
 }
 
 // isBusy also holds during a large cancel, of which only the owners know, so that no copy of a payment gets past them.
-func (t *traffic) isBusy() bool { return t.busy || t.inLargeCancel() }
+func (t *traffic) isBusy() bool {
+	return t.busy || t.Clock.Now() < t.warnedUntil || t.inLargeCancel()
+}
 
 func (t *traffic) inLargeCancel() bool { return t.Clock.Now() < t.heardUntil || t.holdsManyVoids() }
 
@@ -60,7 +63,7 @@ func (c *Config) isFull(count int) bool { return count > c.maxBatch()*3/4 }
 // offerBudget is how many offers a quiet chain's batch may take among quick blocks: just enough to make the chain busy.
 // So a stall's backlog fits, and a rush holds up no block. See journal/sudden-load.md.
 func (t *traffic) offerBudget(parent chain.BatchRef, dated chain.Time) (most int, binds bool) {
-	if t.isBusy() || !isQuick(t.Turns.Interval()) {
+	if t.busy || t.inLargeCancel() || !isQuick(t.Turns.Interval()) {
 		return 0, false
 	}
 	taken, span := t.lately(parent.ID, dated)
@@ -68,9 +71,10 @@ func (t *traffic) offerBudget(parent chain.BatchRef, dated chain.Time) (most int
 }
 
 // noteSpelled takes the room of the offers in a batch's parts so far. Their commit would say the same, but they delay it.
+// A part may be a lie that is shown to this node alone, so it moves only this node's own clients' payments.
 func (t *traffic) noteSpelled(step *pack.Step, room int) {
 	if !t.busy && isQuick(t.Turns.Interval()) && t.Chain.Batch(step.Parent.ID).Known() && t.loadWith(step.Parent.ID, step.Time, room) >= t.busyFrom() {
-		t.busy, t.busyAt, t.overflowedAt = true, t.Clock.Now(), t.Clock.Now()
+		t.warnedUntil = t.Clock.Now().Add(pool.Patience)
 	}
 }
 
@@ -78,6 +82,9 @@ func (t *traffic) noteSpelled(step *pack.Step, room int) {
 func (t *traffic) noteBatch(batch chain.BatchHeader, inRuns int) {
 	count := int(batch.Count)
 	load := t.loadWith(batch.Parent, batch.Time, count)
+	if !t.busy && isQuick(t.Turns.Interval()) && load >= t.busyFrom() {
+		t.overflowedAt = t.Clock.Now()
+	}
 	if t.AlwaysBusy || load >= t.busyFrom() || (t.busy && load+inRuns >= t.busyFrom()*3/4) || count >= t.mostSpelled(0)*3/4 || t.isFull(count) {
 		t.busy, t.busyAt = true, t.Clock.Now()
 	} else if t.Clock.Now().Sub(t.busyAt) > staysBusy {

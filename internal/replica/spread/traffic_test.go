@@ -66,24 +66,29 @@ func TestOnlyARushOfOffersIsCutShortAndItsPartTurnsTheChainBusy(t *testing.T) {
 
 func TestTheNextProposerKeepsOnlyTheCancelsAmongOffersThatWentToOwners(t *testing.T) {
 	const gap = 125 * time.Millisecond
-	first, next := newQuickRig(peerstest.Key(2), gap, 0), newQuickRig(peerstest.Key(3), gap, 0)
-	first.offerMany(t, 5000)
-	next.offerMany(t, 5000)
-	next.offerFrom(t, 11, pay(6000, 0), chain.Order{Payer: pay(6001, 0).From, ID: "a"}.Void(next.Clock.Now().Seconds()))
-	_, open, err := next.Receiver.OnPart(peerstest.Key(2), first.lastPart().AsPart())
-	if err != nil {
-		t.Fatal(err)
-	}
-	open()()
-	next.Wait(gap)
-	next.offerFrom(t, 11, pay(6002, 0))
-	lots, _ := next.Tray.read(firstAfter(next.Present()), next.cfg.checkAtMost())()
-	var kept []chain.Payment
-	for _, lot := range lots {
-		kept = append(kept, lot.Payments...)
-	}
-	if len(kept) != 2 || !kept[0].IsVoid() || kept[1] != pay(6002, 0) {
-		t.Errorf("it keeps %d offers, want the void and the one that came afterwards", len(kept))
+	for commits, want := range map[bool]int{true: 2, false: 5003} {
+		first, next := newQuickRig(peerstest.Key(2), gap, 0), newQuickRig(peerstest.Key(3), gap, 0)
+		first.offerMany(t, 5000)
+		next.offerMany(t, 5000)
+		next.offerFrom(t, 11, pay(6000, 0), chain.Order{Payer: pay(6001, 0).From, ID: "a"}.Void(next.Clock.Now().Seconds()))
+		_, open, err := next.Receiver.OnPart(peerstest.Key(2), first.lastPart().AsPart())
+		if err != nil {
+			t.Fatal(err)
+		}
+		open()()
+		turn := firstAfter(next.Present())
+		if commits {
+			next.settle(next.nextBatch(3072))
+		}
+		next.offerFrom(t, 11, pay(6002, 0))
+		lots, _ := next.Tray.read(turn, next.cfg.checkAtMost())()
+		var kept []chain.Payment
+		for _, lot := range lots {
+			kept = append(kept, lot.Payments...)
+		}
+		if len(kept) != want || !kept[want-2].IsVoid() || kept[want-1] != pay(6002, 0) {
+			t.Errorf("if the part commits (%t), it keeps %d offers, want %d that end with the void and the latest", commits, len(kept), want)
+		}
 	}
 }
 
