@@ -19,8 +19,6 @@ const (
 	gatheredRounds = 4
 	// The first blocks of a fork have a promised time, and so go straight. In a set of over mostStraight that would cost more than liars could.
 	mostStraight = 256
-	// lastWords is how long after its link has ended a dead validator's messages may still be with collectors.
-	lastWords = 500 * time.Millisecond
 )
 
 func (n *Network) newGatherer(dice *rand.Rand) *gather.Gatherer {
@@ -62,7 +60,7 @@ func (n *Network) SendShare(m *wire.Message) {
 // as when two sites lose only each other. It would otherwise count as gone for a moment, and its turn be voted down.
 func (n *Network) Silent(key chain.Key) {
 	p := n.peers[key]
-	if p == nil || !p.Up || p.bypassed || !n.wanted[key] || !n.Gatherer.InUse() || n.now().Sub(p.Heard) > 2*n.Gatherer.Heartbeat() {
+	if p == nil || !p.Up || p.bypassed || !n.wanted[key] || !n.Gatherer.InUse() || n.cfg.Table.MissedPulse(key) || n.now().Sub(p.Heard) > 2*n.Gatherer.Heartbeat() {
 		n.Down(key)
 		return
 	}
@@ -75,7 +73,7 @@ func (n *Network) Silent(key chain.Key) {
 // deliverCollected also brings back a validator whose link has ended in another way.
 func (n *Network) deliverCollected(from chain.Key, m *wire.Message, held time.Duration) {
 	p := n.Peer(from)
-	if m.Status != nil && (!p.Up || p.Indirect) && n.overlay.HeardOf(n.now(), from, lastWords) {
+	if m.Status != nil && (!p.Up || p.Indirect) && n.overlay.HeardOf(n.now(), from, peers.LastWords) {
 		n.up(from, true)
 	}
 	if !p.Up {

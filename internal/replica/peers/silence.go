@@ -16,6 +16,8 @@ const (
 	silentAfter = 1500 * time.Millisecond
 	// A node that has not listened for stalledAfter was resting or stalled, and that time counts against nobody.
 	listenEvery, stalledAfter = 50 * time.Millisecond, 200 * time.Millisecond
+	// LastWords is how long after its link has ended a dead validator's messages may still be with others.
+	LastWords = 500 * time.Millisecond
 	// falseAlarmsKept is how long a validator gets extra time after one.
 	falseAlarmsKept = 30 * time.Second
 )
@@ -39,7 +41,12 @@ type silence struct {
 	missedAt, heldUntil chain.Time
 	// overdue says that its pulse is late, though not yet by more than a stall explains.
 	overdue bool
+	// lastWordsBy is when all that it said before its link ended has come.
+	lastWordsBy chain.Time
 }
+
+// owesPulse is false for a peer that is heard through others, by ways of any length. Its last words don't show that it is.
+func (p *Peer) owesPulse() bool { return !p.Indirect || p.Heard < p.silence.lastWordsBy }
 
 func newSilence() silence {
 	return silence{wait: patience.Wait{Least: Pulse, Margin: stallMargin, Most: silentAfter, Memory: int(falseAlarmsKept / listenEvery)}}
@@ -68,7 +75,7 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 		haste = stallMargin / 2
 	}
 	for _, p := range t.Seats(set) {
-		if p == nil || !p.Up || p.Indirect {
+		if p == nil || !p.Up || !p.owesPulse() {
 			continue
 		}
 		s := &p.silence
@@ -88,7 +95,7 @@ func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 func (t *Table) fellSilentTogether(set *chain.Set, stopped func(*Peer) bool) bool {
 	count := 0
 	stake := t.StakeOf(set, func(p *Peer) bool {
-		justNow := p.Up && !p.Indirect && stopped(p) && (p.silence.missedAt == 0 || t.clock.Now().Sub(p.silence.missedAt) < Pulse)
+		justNow := p.Up && p.owesPulse() && stopped(p) && (p.silence.missedAt == 0 || t.clock.Now().Sub(p.silence.missedAt) < Pulse)
 		if justNow {
 			count++
 		}
@@ -160,7 +167,7 @@ func (t *Table) Unheard(key chain.Key) bool {
 	switch p := t.byKey[key]; {
 	case p == nil || key == t.self:
 		return key != t.self
-	case p.Indirect:
+	case !p.owesPulse():
 		return false
 	default:
 		return p.silence.missedAt != 0 || t.clock.Reached(p.Heard.Add(silentAfter))

@@ -94,3 +94,13 @@ func TestProbationTakesMostOfTheStakeAndDoublesWithARelapse(t *testing.T) {
 		t.Fatalf("it ended after %s, though the node is behind", took)
 	}
 }
+
+func TestAPeerWhoseLinkHasEndedOwesAPulseUntilOthersBringIt(t *testing.T) {
+	n := New(1, 1, 1, 1)
+	n.Up(Key(1), true)
+	expectSilentAfter(t, n, tick, 600*time.Millisecond, 600*time.Millisecond)
+	n.Hear(Key(1), nil)
+	if listen(n, 2*time.Second, tick, 2, 3) < 2*time.Second {
+		t.Fatal("one that is heard through others was held to the pulse")
+	}
+}

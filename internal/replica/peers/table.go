@@ -102,6 +102,9 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 		t.connected = append(t.connected, p)
 		p.Voted = t.clock.Now()
 	}
+	if p.Up && !p.Indirect && indirect {
+		p.silence.lastWordsBy = t.clock.Now().Add(LastWords)
+	}
 	p.Up, p.Indirect = true, indirect
 	t.hear(p)
 	p.Link++
