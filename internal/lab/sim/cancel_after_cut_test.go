@@ -43,7 +43,7 @@ func (r cancelRace) owns(n *node) bool {
 type cancelCase struct {
 	seeds, voids          uint64
 	validators, followers int
-	quiet                 bool
+	quiet, quick          bool
 }
 
 var (
@@ -58,6 +58,9 @@ func (c cancelCase) loses(t *testing.T, script func(cancelRace)) error {
 		noWallets(p)
 		p.validators, p.spares = c.validators, c.followers
 		p.maxBatch, p.extraWallets, p.rich, p.epoch, p.alwaysBusy = 2000, 1, true, time.Minute, !c.quiet
+		if c.quick {
+			p.blockInterval = chain.DefaultBlockInterval
+		}
 	}
 	return firstMiss(t, c.seeds, "", shape, func(w *world) error {
 		w.commitBlocks(3)
@@ -72,14 +75,16 @@ func (c cancelCase) loses(t *testing.T, script func(cancelRace)) error {
 	})
 }
 
-// wins plays a script on a busy chain and on a quiet one.
+// wins plays a script on a busy chain and on a quiet one, at a block a second and at the default pace.
 func (c cancelCase) wins(t *testing.T, script func(cancelRace)) {
-	for _, c.quiet = range []bool{false, true} {
-		t.Run(fmt.Sprint("quiet=", c.quiet), func(t *testing.T) {
-			if err := c.loses(t, script); err != nil {
-				t.Error(err)
-			}
-		})
+	for _, c.quick = range []bool{false, true} {
+		for _, c.quiet = range []bool{false, true} {
+			t.Run(fmt.Sprint("quick=", c.quick, ",quiet=", c.quiet), func(t *testing.T) {
+				if err := c.loses(t, script); err != nil {
+					t.Error(err)
+				}
+			})
+		}
 	}
 }
 

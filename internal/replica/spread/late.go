@@ -17,13 +17,31 @@ const lateAfter = time.Second
 
 // holdIfLate takes a run that has just come, and the height at which it was cut, or 0 if its owner does not say.
 func (r *Runs) holdIfLate(fresh *run, cutAt chain.Height) {
-	present := r.Turns.Present().Height
-	if cutAt == 0 || cutAt >= present || !r.traffic.inLargeCancel() {
-		return
+	if cutAt != 0 && r.traffic.isLate(cutAt) {
+		fresh.heldUntil, fresh.lateAt = r.Clock.Now().Add(pool.Patience), r.Turns.Present().Height-1
 	}
-	if wholeBlocks := time.Duration(present - cutAt - 1); wholeBlocks*max(r.Turns.Interval(), chain.DefaultBlockInterval) >= lateAfter {
-		fresh.heldUntil, fresh.lateAt = r.Clock.Now().Add(pool.Patience), present-1
+}
+
+// offersLate reports that a peer's offer may have sat in a stalled link, which delivers its old statuses too.
+// Such an offer is dropped, since each turn is offered all that still waits.
+func (t *traffic) offersLate(from chain.Key) bool {
+	p := t.Peers.Get(from)
+	return p != nil && p.HasStatus && t.isLate(p.Status.Height+1)
+}
+
+// isLate reports that what was sent at a height may have been cancelled on its way.
+func (t *traffic) isLate(sentAt chain.Height) bool {
+	present := t.Turns.Present().Height
+	if sentAt >= present || !t.inLargeCancel() {
+		return false
 	}
+	if time.Duration(present-sentAt-1)*max(t.Turns.Interval(), chain.DefaultBlockInterval) >= lateAfter {
+		return true
+	}
+	// A chain that rests or lags is far slower than its interval.
+	block, _ := t.Chain.Block(sentAt)
+	then, head := t.Chain.Batch(block.Header.Tip.ID), t.Chain.Batch(t.Chain.Head().Tip.ID)
+	return then.Known() && head.Known() && head.Header.Time.Sub(then.Header.Time) >= lateAfter
 }
 
 // mayPropose reports that a live run is checked, and that its owner stands by it.

@@ -37,6 +37,9 @@ func newTray(cfg Config, forgers *forgers) *Tray {
 
 // OnOffer takes a peer's payments, unchecked.
 func (t *Tray) OnOffer(from chain.Key, payments []byte) error {
+	if t.reach.traffic.offersLate(from) {
+		return nil
+	}
 	t.dropOld()
 	return t.add(from, payments)
 }
