@@ -42,7 +42,7 @@ The design gave the record one job, which is to let an equal command take up a k
 - A sheet under a second name pays twice, and a busy node keeps about an hour of history. So the last 24 payrolls keep 12 bytes for each row.
 - A monthly script always passes `--repeated pay`, even with a slip in the name. So that flag does not cover a payroll that may still pay.
 
-`--besides` is gone, so such a script no longer stops for a wage that was paid by hand.
+`--besides` went at first, and such a script then paid a wage that had been paid by hand. [It is back](bugs/thin-wallet-forgets-payments-by-hand.md), with notes of the last 1,000 single orders.
 
 ## Tests
 

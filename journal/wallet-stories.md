@@ -102,7 +102,7 @@ Stories: blocked-payment-locks-wallet-out, conversion-ends-blocked-payments, fir
 
 ## A debt was paid by hand and as a row
 
-**The library no longer doubts this.** Two names are two debts. The command line warns of a row that is like one of the key's latest payments.
+**The library no longer doubts this.** Two names are two debts. The command line warns of a row that is like one of the key's latest payments, or like a single order in its record.
 
 Tests: `TestAPayrollPaysOnlyWhatIsMeant`; `TestOpenADebtWithTwoNamesPaysTwice`.
 

@@ -238,7 +238,7 @@ func TestWhatTheWalletHasLostSaysWhatToDo(t *testing.T) {
 	s := shell{t: t, dir: t.TempDir()}
 	for line, step := range map[string]string{
 		"waive": "--trust-book", "pending --wait": "repeat each", "cancel a --elsewhere": "--no-record",
-		"pay --file a --corrected": "wallet rest", "pay --file a --cancelled=pay": "wallet rest", "pay --file a --besides b": "--repeated pay",
+		"pay --file a --corrected": "wallet rest", "pay --file a --cancelled=pay": "wallet rest",
 		"pay --file a --held pay": "wallet migrate", "pay --file a --held-since 2027-01-01": "wallet migrate", "pay --file a --accept t": "wallet migrate",
 	} {
 		s.fails("wallet "+line, "is gone", step)

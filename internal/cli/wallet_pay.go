@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"syscall"
 	"time"
@@ -59,7 +60,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		return run.start(ctx, run.pay)
 	case c.Amount == nil:
 		return errors.New("give a payee and an amount, or --file")
-	case c.payrollFlags != payrollFlags{}:
+	case !reflect.ValueOf(c.payrollFlags).IsZero():
 		return errors.New("--name, --dry-run and a payroll's other flags go only with --file")
 	}
 	return c.carryOut(ctx, singleOrder{
@@ -150,6 +151,8 @@ func (f *orderFlags) send(ctx context.Context, p *payer, s singleOrder, underWay
 	shown.Payer, shown.Transfers = new(p.Address()), []tx.Transfer{paid}
 	if err = s.report(ctx, p, s.transfer.To, shown); errors.Is(err, errUnwritten) {
 		return err
+	} else if outcome.Receipt.Status.Paid() {
+		_ = p.record.keep(note{ID: id, Transfer: &paid}, singleNotes, singlesKept) // it is only a help
 	}
 	return errors.Join(err, p.record.forget(id, order.Placed))
 }

@@ -28,11 +28,12 @@ const payThem, skipThem choice = "pay", "skip"
 
 // payrollFlags go with --file.
 type payrollFlags struct {
-	Name       string  `group:"Payroll" help:"The payroll's name, such as wages-2027-01 (default: the file's). One name pays one sheet, once."`
-	DryRun     bool    `group:"Payroll" help:"Show what would be paid, and send nothing."`
-	Yes        bool    `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
-	Repeated   *choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"Pay rows that are like recent payments, or with no --name, accept that the file has been paid."`
-	Duplicates *choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
+	Name       string   `group:"Payroll" help:"The payroll's name, such as wages-2027-01 (default: the file's). One name pays one sheet, once."`
+	DryRun     bool     `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	Yes        bool     `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
+	Repeated   *choice  `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"Pay rows that are like recent payments, or with no --name, accept that the file has been paid."`
+	Besides    []string `group:"Payroll" sep:"none" placeholder:"ID" help:"Pay a row that is like the single order with this ID."`
+	Duplicates *choice  `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
 }
 
 // A payrollRun is one command's work on a sheet.
@@ -109,6 +110,9 @@ func (r *payrollRun) pay(ctx context.Context) error {
 	}
 	for row, before := range preview.Paid {
 		outcome.Paid[row] = outcome.Paid[row] || before
+	}
+	if outcome.State == client.Paid {
+		r.record.dropSingles(r.Besides)
 	}
 	return r.finish(n, preview.Paid, outcome, err)
 }

@@ -55,6 +55,26 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 		s.fails("wallet pay --file rent.csv --name rents --dry-run", "like other payments 1 row, at line 2", "take its row out")
 		s.hasFinal(payee, 11)
 	})
+	run("a monthly script stops for a wage that was paid by hand", func(_ *testing.T, s shell, payee string) {
+		const monthly = "wallet pay --file pay.csv --repeated pay --name "
+		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
+		s.says(monthly+"jan", "paid now 2")
+		s.says("wallet pay "+payee+" 2 --id early", "FINAL")
+		s.says(monthly+"jan", "paid now 0")
+		s.fails(monthly+"feb", `the order "early"`, "--besides early")
+		s.fails(monthly+"feb --besides other", "--besides early")
+		s.says(monthly+"feb --besides early", "paid now 2")
+		s.says(monthly+"mar", "paid now 2")
+		s.hasFinal(payee, 11)
+	})
+	run("a large payroll hides no payment by hand", func(_ *testing.T, s shell, payee string) {
+		s.says("wallet pay "+payee+" 7", "FINAL")
+		s.write("large.csv", payrollOf(columns, payee, slices.Repeat([]int{1}, 10_001)...))
+		s.says("wallet pay --file large.csv --duplicates pay", "paid now 10,001")
+		s.write("invoices.csv", payrollOf(columns, payee, 7))
+		s.fails("wallet pay --file invoices.csv", `like the order "auto-`)
+		s.hasFinal(payee, 10_008)
+	})
 	run("a slip in the name of a payroll that is on its way", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
 		late := s.isLost(net, "wallet pay --file pay.csv --name 2027-02 --repeated pay")

@@ -91,6 +91,14 @@ func (r *payrollRun) doubtOf(p *client.Preview, alike repeats) *doubt {
 			[]choice{payThem},
 			func(answer choice) { r.Repeated = &answer },
 		}
+	case alike.byHand != "":
+		return &doubt{
+			fmt.Sprintf("a row is like the order %q, which has paid", alike.byHand),
+			"If that was for the same debt, take its row out of the sheet. If both are owed, add " + shellFlag("--besides", alike.byHand),
+			"Pay the row too?",
+			[]choice{payThem},
+			func(choice) { r.Besides = append(r.Besides, alike.byHand) },
+		}
 	}
 	return nil
 }

@@ -20,8 +20,8 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// payrollsKept is how many finished payrolls a new one is compared with.
-const payrollsKept = 24
+// A new payroll is compared with so many finished payrolls, and so many single orders that have paid.
+const payrollsKept, singlesKept = 24, 1000
 
 // A record is a folder with a note for each order whose outcome no command has printed. It catches a person's slips.
 // Only the ledger decides what has paid.
@@ -123,8 +123,8 @@ func (r record) notes(patterns ...string) (notes []*note, _ error) {
 	return notes, nil
 }
 
-// The notes of orders that a caller has named, of those whose ID a command has made, and of finished payrolls.
-const namedNotes, madeNotes, paidNotes = "order-*", "untold-*", "payroll-*"
+// The notes of orders that a caller has named, of those whose ID a command has made, of finished payrolls, and of paid single orders.
+const namedNotes, madeNotes, paidNotes, singleNotes = "order-*", "untold-*", "payroll-*", "single-*"
 
 // unfinished returns the notes of the orders whose outcome nobody has seen.
 func (r record) unfinished() ([]*note, error) {
@@ -170,23 +170,37 @@ func (r record) close(n *note, anyPaid bool) error {
 		kept.Told = true
 		return r.write(&kept)
 	case n.Rows != nil:
-		kept.Told, kept.path = true, filepath.Join(r.dir, "payroll-"+shortHash(r.chainID, r.payer, client.PlainID(n.ID)))
-		if err := errors.Join(r.write(&kept), r.dropOldPayrolls()); err != nil {
+		if err := r.keep(kept, paidNotes, payrollsKept); err != nil {
 			return err
 		}
 	}
 	return r.forget(n.ID, n.Placed)
 }
 
-func (r record) dropOldPayrolls() error {
-	if len(r.glob(paidNotes)) <= payrollsKept {
-		return nil
+// keep files the note of what has paid among the newest of its kind.
+func (r record) keep(n note, kind string, most int) error {
+	n.Told, n.path = true, r.keptPath(kind, n.ID)
+	if err := r.write(&n); err != nil || len(r.glob(kind)) <= most {
+		return err
 	}
-	notes, err := r.notes(paidNotes)
-	for _, n := range notes[:max(len(notes)-payrollsKept, 0)] {
-		_ = os.Remove(n.path) // the next payroll tries again
+	notes, err := r.notes(kind)
+	for _, n := range notes[:max(len(notes)-most, 0)] {
+		_ = os.Remove(n.path) // the next command tries again
 	}
 	return err
+}
+
+func (r record) keptPath(kind, id string) string {
+	return filepath.Join(r.dir, strings.TrimSuffix(kind, "*")+shortHash(r.chainID, r.payer, client.PlainID(id)))
+}
+
+// dropSingles forgets the orders beside which a payroll has paid, so that next month's is not asked again.
+func (r record) dropSingles(ids []string) {
+	for _, id := range ids {
+		if r.dir != "" {
+			_ = os.Remove(r.keptPath(singleNotes, id)) // or else it is asked
+		}
+	}
 }
 
 // hold takes a note's lock, unless a command that still runs has it. The lock ends with the process.

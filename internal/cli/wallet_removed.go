@@ -16,7 +16,6 @@ var removedFromWallet = map[string]string{
 	"--held-since": seeMigrate,
 	"--held-until": seeMigrate,
 	"--accept":     seeMigrate,
-	"--besides":    "--repeated pay now covers single orders too",
 	"--elsewhere":  "give --no-record in its place",
 	"--expiry":     "leave it out, and cancel an order to end it",
 }

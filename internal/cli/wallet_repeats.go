@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -78,11 +79,13 @@ type repeats struct {
 	// places say where those payments are, and unfinished is one of them that may still pay.
 	places     []string
 	unfinished string
+	// byHand is the ID of a paid single order among them, which --besides does not name.
+	byHand string
 	// newest is the latest transaction with a like transfer, if there is one.
 	newest chain.Hash
 }
 
-// findRepeats does only what --repeated pay does not answer, if that is given.
+// findRepeats does only what --repeated pay does not answer, if that is given. A monthly script always gives it.
 func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error) {
 	notes, err := r.record.unfinished()
 	answered := given(r.Repeated) == payThem
@@ -90,7 +93,8 @@ func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error)
 	if err == nil && !answered {
 		notes, sent, err = r.pastPayments(ctx)
 	}
-	if err != nil {
+	singles, unread := r.record.notes(singleNotes)
+	if err = errors.Join(err, unread); err != nil {
 		return found, fmt.Errorf("nothing was sent, since the rows could not be compared with the key's other payments: %w", err)
 	}
 	rows := map[int]bool{}
@@ -115,8 +119,15 @@ func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error)
 			found.unfinished = place
 		}
 	}
+	own := setOf((&note{Rows: marksOf(r.file.rows)}).marks())
+	for _, n := range singles {
+		if n.Transfer != nil && own.hasLike(markOf(*n.Transfer)) && !slices.Contains(r.Besides, n.ID) {
+			found.byHand = n.ID
+			compare(fmt.Sprintf("the order %q", n.ID), n.marks())
+		}
+	}
 	if len(rows) < len(r.file.rows) && len(sent) > 0 {
-		own, marks := setOf((&note{Rows: marksOf(r.file.rows)}).marks()), make([]mark, len(sent))
+		marks := make([]mark, len(sent))
 		for i, row := range slices.Backward(sent) {
 			marks[i] = markOf(transferOf(&row.Payment))
 			if paid, isTransfer := tx.ReadTransfer(&row.Payment); isTransfer && own.hasLike(marks[i]) {
