@@ -201,6 +201,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [auditing-halts-and-owners](auditing-halts-and-owners.md): the same for the three halts, custody and owners.
 - [auditing-the-final-code](auditing-the-final-code.md): the last rules, two that were wrong, and every run since.
 - [trying-fast-blocks-from-outside](trying-fast-blocks-from-outside.md): restores of the anchor, half-failures, a calm hour, the ways out and grants, on real processes.
+- [the-last-check-from-outside](the-last-check-from-outside.md): the promises against records of clients, with a closing, forced withdrawals and the feed, and second readings of changed tests.
 - [parts-of-the-reset](parts-of-the-reset.md): the reset machine as five packages.
 - [making-a-large-chain](making-a-large-chain.md): a test chain of 200 million accounts with no large file.
 - [saved-plans](saved-plans.md): what a saved plan of faults pins, and how seldom it still shows a rare bug.
