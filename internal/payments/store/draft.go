@@ -261,8 +261,8 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	return batch, nil
 }
 
-// redoneAtOnce bounds the payments that redo holds decoded.
-const redoneAtOnce = 1024
+// redoneAtOnce bounds the payments that redo holds decoded. Far fewer would be looked up and hashed on only one core.
+const redoneAtOnce = 1 << 14
 
 // redo finishes a fresh draft of the same payments, planned for the right time.
 func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {

@@ -44,8 +44,9 @@ func BenchmarkLastPart(b *testing.B) {
 		}
 		return runs
 	}
-	for _, percent := range []int{0, 50, 100} {
-		b.Run(fmt.Sprint(percent, "%transactions"), func(b *testing.B) {
+	for i, percent := range []int{0, 50, 100, 50} {
+		late := i == 3
+		b.Run(fmt.Sprint(percent, "%transactions/late=", late), func(b *testing.B) {
 			t, spent, bytes := timings{}, time.Duration(0), 0
 			for b.Loop() {
 				runs := packRuns(percent)
@@ -60,6 +61,9 @@ func BenchmarkLastPart(b *testing.B) {
 				})
 				d := must.Get(n.Begin(n.tip(), at))
 				t.time("append", func() { must.Pass(b, d.Append(servings...)) })
+				if late {
+					d.soonest.Expires = 0 // as if one had expired meanwhile, so that all are executed again
+				}
 				t.time("finish", func() { n.refs = append(n.refs, must.Get(d.Finish(at)).Header.Ref()) })
 				if slices.ContainsFunc(servings, func(s *Serving) bool { return len(s.Skipped) > 0 }) {
 					b.Fatal("some were skipped")
