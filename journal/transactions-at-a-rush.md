@@ -51,7 +51,7 @@ The check derived every test wallet to learn that the jobs' payers were none, wh
 
 ## Among 150
 
-With all but the last of these mends, 150 validators with only AVX2 committed 75,000 to 85,000 a second in a rush, on 2.1 of their 4 cores. Signatures took 42% of that. From a batch's last part until it was stored took about 0.8 µs an entry, or a seventh of a block's time. Batches swung between 2,000 and 524,000 entries, and the small ones took nearly as long as the large. So the limit is probably in how they are cut, and not in the ledger.
+With all of these mends but the two for drafts, 150 validators with only AVX2 committed 75,000 to 85,000 a second in a rush, on 2.1 of their 4 cores. Signatures took 42% of that. From a batch's last part until it was stored took about 0.8 µs an entry, or a seventh of a block's time. Batches swung between 2,000 and 524,000 entries, and the small ones took nearly as long as the large. So the limit is probably in how they are cut, and not in the ledger.
 
 ## Worked out, and not built
 
