@@ -45,7 +45,7 @@ Payments that go through owners cost little more: 0.91 to 1.03 s to a commit amo
 
 The first card day among 12 took 4.5 s at its lost site and 3 s at its mute one, and the failover was not the cause. Silence was found in 0.6 s, and the next proposal came 0.2 s later. But the quorum then needed every survivor. One was ten batches behind, and another took 0.3 to 0.95 s to store each batch, which took the rest 25 ms. All of them had been writing snapshots of 10 GB.
 
-The first among 150 was alike. The site was lost just after a rush, when eight of the 105 survivors were too far behind to vote in time, and the quorum could spare about four. Two heights took 1.6 and 2.3 s, and payments waited 7.8 s. Its return cost 5.2 s and the mute site 2.4, which were not traced.
+The first among 150 was alike. The site was lost just after a rush, when seven of the 105 survivors were too far behind to vote in time, and the quorum could spare about four. Two heights took 1.6 and 2.3 s, and payments waited 7.8 s. Its return cost 5.2 s and the mute site 2.4, which were not traced.
 
 **Two sites apart are not mended on a busy chain.** The simulated wait was 1.4 to 1.7 s among 10, and 3.5 to 3.8 s among 40, with clients that wait 2 s before they ask another node. Many heights took 0.5 to 0.7 s. From reading, runs go in no envelope and must be pulled, and in a set with collectors nothing shows a node that its hand-overs are lost until they are 2 s old. We considered probing a few links all the time. That would find a dead one in about 1.2 s, and was not built.
 
