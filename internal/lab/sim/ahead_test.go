@@ -246,3 +246,15 @@ func TestAPartThatPromisesNoBlockGetsNoVote(t *testing.T) {
 		d.crowd.stopped = true
 	})
 }
+
+func TestBatchesAreCutAheadFromTheSecondAfterARest(t *testing.T) {
+	t.Parallel()
+	play(t, 3, withDeputies, func(w *world) {
+		w.runFor(5*time.Second + w.dice.span(0, time.Second))
+		crowd, idle := w.gatherCrowd(), w.model.head().Height
+		crowd.rate = 500
+		_, height := w.awaitCutAhead()
+		w.expect(height <= idle+3, "the chain rested until height %d, and the first early cut was for %d", idle, height)
+		crowd.stopped = true
+	})
+}

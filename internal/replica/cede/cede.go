@@ -40,6 +40,8 @@ type View struct {
 	Set    *chain.Set
 	// Interval is the least time between blocks.
 	Interval time.Duration
+	// RestsUntil is when the height is due if the chain rests, and otherwise zero.
+	RestsUntil chain.Time
 	// Calm says that the node votes in a set that has deputies, and that no orphans are on their way back.
 	Calm bool
 	// Slow says that others would pass over its turn.
@@ -59,12 +61,13 @@ type Config struct {
 type Machine struct {
 	cfg  Config
 	word wire.Turns
-	// The node has watched this height of this fork from since until stepped. quick counts the quick heights before it.
-	fork           chain.Fork
-	height         chain.Height
-	since, stepped chain.Time
-	quick          int
-	lapBegan       chain.Time
+	// The node has watched this height of this fork from since until stepped.
+	fork                 chain.Fork
+	height               chain.Height
+	since, stepped       chain.Time
+	restsUntil, lapBegan chain.Time
+	// quick counts the quick heights before it, and prompt those that were quick but for a rest.
+	quick, prompt int
 	// signing is the mean of the last few, of which signings have been seen.
 	signing, signings time.Duration
 }
@@ -83,8 +86,9 @@ func (m *Machine) Word(fork chain.Fork) wire.Turns {
 	return m.word
 }
 
-// Quick reports that the last few heights were, in a calm set that has deputies.
-func (m *Machine) Quick() bool { return m.quick >= leastQuick }
+// Quick reports that the last few heights were, in a calm set that has deputies. A rest counts
+// only against the word, since a deputy that leaves payments out looks just like an idle chain.
+func (m *Machine) Quick() bool { return m.prompt >= leastQuick }
 
 // NoteSigning takes how long a vote waited to be signed. That needs the disk and both ends of a lane, so it shows a machine that stalls.
 func (m *Machine) NoteSigning(took time.Duration) {
@@ -96,13 +100,18 @@ func (m *Machine) NoteSigning(took time.Duration) {
 func (m *Machine) Step(v View) {
 	now, entered := m.cfg.Clock.Now(), v.Height != m.height
 	if v.Fork != m.fork {
-		m.fork, m.word, m.quick = v.Fork, wire.Turns{}, 0
+		m.fork, m.word, m.quick, m.prompt = v.Fork, wire.Turns{}, 0, 0
 	}
 	if stall := now.Sub(m.stepped); m.cedesAfterNext() && stall > stalledAfter {
 		m.since, m.lapBegan = now, m.lapBegan.Add(stall)
 	}
 	lapped := v.Height/lap != m.height/lap
 	m.height, m.stepped = v.Height, now
+	if !v.Calm || now.Sub(max(m.since, m.restsUntil)) >= slowHeight {
+		m.prompt = 0
+	} else if entered {
+		m.prompt++
+	}
 	switch {
 	case !v.Calm || now.Sub(m.since) >= slowHeight:
 		m.quick = 0
@@ -115,7 +124,7 @@ func (m *Machine) Step(v View) {
 		m.takeBack()
 	}
 	if entered {
-		m.since = now
+		m.since, m.restsUntil = now, v.RestsUntil
 	}
 	if lapped {
 		m.lapBegan = now
@@ -137,7 +146,7 @@ func (m *Machine) takeBack() {
 
 func (m *Machine) extend(v View) {
 	trip, known := m.cfg.QuorumTrip()
-	if !known || !m.Quick() {
+	if !known || m.quick < leastQuick {
 		return
 	}
 	takes := trip + signingsInATurn*m.signing

@@ -88,6 +88,24 @@ func TestAnIdleChainCedesNothing(t *testing.T) {
 	}
 }
 
+func TestARestLeavesTheChainQuickUnlessItsBlockIsLate(t *testing.T) {
+	r := newRig(t, 9)
+	rest := func(late time.Duration) {
+		r.wait(time.Second + late)
+		r.Height, r.RestsUntil = r.Height+1, r.clock.Now().Add(time.Second)
+		r.Step(r.View)
+	}
+	for range 30 {
+		rest(quick)
+	}
+	if !r.Quick() || r.says() != (wire.Turns{}) {
+		t.Errorf("an idle chain is quick: %t, and it says %+v", r.Quick(), r.says())
+	}
+	if rest(slowHeight); r.Quick() {
+		t.Error("it is quick after a late block")
+	}
+}
+
 func TestASetbackTakesTheWordBackFromTheHeightAfterNext(t *testing.T) {
 	for name, setback := range map[string]func(*rig){
 		"a slow height": func(r *rig) { r.wait(slowHeight) },

@@ -8,8 +8,12 @@ import (
 // OfferTurns keeps this node's word on its first turns up to date. voting says that it could take one now.
 func (m *Meter) OfferTurns(voting bool) {
 	h := m.Height
+	var restsUntil chain.Time
+	if h.Opens < h.Due {
+		restsUntil = h.Due
+	}
 	h.Ceding.Step(cede.View{
-		Fork: m.Fork(), Height: h.Number, Set: h.Set, Interval: m.BlockInterval(), Slow: m.Peers.SaysSlow(m.Self),
+		Fork: m.Fork(), Height: h.Number, Set: h.Set, Interval: m.BlockInterval(), RestsUntil: restsUntil, Slow: m.Peers.SaysSlow(m.Self),
 		Calm: voting && h.HasDeputies() && !m.BringsOrphans() && !m.Orphans.Replay.MayOwe(),
 	})
 }
