@@ -268,3 +268,18 @@ func TestProtocol7HasNoDeputies(t *testing.T) {
 		w.commitBlocks(30)
 	})
 }
+
+// An offer to serve stands, so one that is made before the others' times are known keeps a far proposer in for its whole length.
+func TestFarValidatorsOfferNoTurnsAsAChainsFirstLoadBegins(t *testing.T) {
+	t.Parallel()
+	play(t, 2, withDeputies, func(w *world) {
+		w.runFor(5 * time.Second)
+		crowd := w.gatherCrowd()
+		crowd.offer(300, 2*time.Second)
+		for _, n := range w.site(3) {
+			word := n.process.replica.Height.Ceding.Word(0)
+			w.expect(word.Serves == wire.Heights{} && word.Cedes != wire.Heights{}, "%s says %+v", n, word)
+		}
+		crowd.stopped = true
+	})
+}

@@ -111,6 +111,7 @@ func (m *Machine) Step(v View) {
 		m.prompt = 0
 	} else if entered {
 		m.prompt++
+		m.measure(v)
 	}
 	switch {
 	case !v.Calm || now.Sub(m.since) >= slowHeight:
@@ -144,9 +145,11 @@ func (m *Machine) takeBack() {
 	}
 }
 
-func (m *Machine) extend(v View) {
+// measure runs on an idle chain too. Otherwise all would find nobody quicker as a load begins, and offer to serve.
+func (m *Machine) measure(v View) {
 	trip, known := m.cfg.QuorumTrip()
-	if !known || m.quick < leastQuick {
+	if !known {
+		m.word.Takes = 0
 		return
 	}
 	takes := trip + signingsInATurn*m.signing
@@ -154,6 +157,12 @@ func (m *Machine) extend(v View) {
 		takes += slowHeight
 	}
 	m.word.Takes = uint64(takes.Milliseconds()) + 1
+}
+
+func (m *Machine) extend(v View) {
+	if m.word.Takes == 0 || m.quick < leastQuick {
+		return
+	}
 	quicker := v.Set.StakeOf(func(key chain.Key) bool {
 		other := m.cfg.Takes(key)
 		return other != 0 && other < m.word.Takes && m.word.Takes-other >= margin
