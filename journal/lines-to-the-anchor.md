@@ -57,3 +57,16 @@ The trip to the nearest member was tried first on paper. It ranked the two best 
 | `POST /v1/requests`, `POST /v1/acknowledgements`, `POST /v1/log` | Nodes ask for a start, an echo or a renewal, give their final supply, have a revoked API key or double signing logged, say that they have saved a commit or a notice, and hand back what a restore has lost. |
 | `POST /v1/line?reader=KEY` | A line, which each member answers itself. Both bodies are runs of frames: a length in four bytes, and then CBOR. The node sends `{"holding", "wants_entries", "ping", "trip"}` at least every 2 s, and the member `{"signs", "leads", "led", "reign", "entries", "pong"}` at least every 400 ms. A poll with `lined=1` holds new proofs back for a second. |
 | `POST /v1/members/list` | While no member is ready, nodes show each the newest list of members. A backup from before that list takes it, if it has run for 5 s and never heard a majority of its own. It signs by that list only once the validators have handed its entry back, and drops it if its own group answers first. |
+
+## Probes that kept a starved anchor down
+
+The test of 150 callers never ended on one thread under the race detector. Counting its calls showed why. A line beats every 400 ms, and a member that had been quiet for 500 was probed, with the others after it. Once the thread was 100 ms behind, the callers sent 300 to 500 probes a second. A round among the members then took so long that they elected a leader and lost it again and again. A real member on starved cores would draw the same probes from every validator.
+
+A member whose line is open is now judged by that line alone. `TestAMemberWhoseLineFreezesIsLeftWithinASecond` shows that a frozen one is left as soon as before.
+
+| One thread under the race detector, on a loaded machine | Seconds |
+|---|---|
+| Before | 63, 69, 85; earlier 98, and once not ended after 120 |
+| After | 18, 22, 25 |
+
+The members still change their leader there, since the beats alone nearly fill that thread. So CI keeps giving the test several.

@@ -44,3 +44,15 @@ With twice the share at most, the old bound on slow turns needs no more code. At
 The rule holds: the two nodes together have all that the key has acknowledged, and each hands back before it counts. [One race](bugs/standbys-answer-signed-as-the-validators.md) in the node could have got around it, and is mended.
 
 One doubt is left. A node names no partner if its log holds the outcome of a later roll call than the one that it answers. That needs a restored anchor whose clock has gone back, and a signer that has forgotten the later roll call.
+
+## What tests made of these
+
+| Doubt | Outcome | Test |
+|---|---|---|
+| The roll call | [It lost final blocks](bugs/roll-call-with-an-earlier-name.md), and is mended. | `TestARollCallWithAnEarlierNameStillWaitsForBothNodes` |
+| Payments after an early cut | They miss one quick block. | `TestPaymentsThatComeAfterAnEarlyCutMissOnlyThatBlock` |
+| The end of the registrations' rest | Voters did refuse the block. No part now stands for a proposal while a registration is ripe. | `TestAnEarlyCutLeavesOutNoRegistrationThatVotersInsistOn` |
+| Parts from a validator that has ceded | First or last parts, sent to the deputy, the voters or all, cost at most 0.12 s. Nothing was changed. | `TestPartsForACededTurnCostNoMoreThanAHostileTurn` |
+| No bound on deputies | [One height in eight is kept.](kept-turns.md) | `TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns` |
+
+The simulator's check that votes are for proposed blocks had taken a voter's word for a block that it made from parts. The model now rebuilds the signed parts from the shards on the links. The last must promise a block, and the model works out that block's header itself, but for the batch's contents. The same parts must give the same batch at every voter and in the proposer's signed header, and a plain payment must be in a part unless the parts name runs. `mutations.sh` has three wrong voters, and the check catches each.
