@@ -37,3 +37,7 @@ A rest now counts only against ceding, and a resting height is slow if it ends 0
 | 25,000 a second | 830, 740 to 1,030 | 840, 710 to 1,060 |
 
 The medians differ by less than the seeds do. That is the early cuts alone. Deputies still wait for 15 blocks, since one that leaves payments out looks just like an idle chain. So robbed machines keep their turns for a load's first 2 s. Neither mend has run on such machines.
+
+## A failure that the new draws found
+
+In `TestDeputiesMakeNoFailureCostMore` a payment then waited 2.83 s. A deputy restarted just as its turn began, which ends its word at once. Three of ten validators had passed it over by then, and six voted for the next deputy's block. They waited 1.85 s for the restarted node's prevote, since it was heard, although it said that it could not vote yet. Among deputies, a validator that says so at the present height now counts as out of the round, as one that is gone does. The worst wait there is 1.12 s.

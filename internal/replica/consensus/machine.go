@@ -57,6 +57,8 @@ type Judge interface {
 	ProposerPresence(chain.Round) Presence
 	// IsGone reports that a validator has not been heard from for a while.
 	IsGone(chain.Key) bool
+	// Abstains reports that a validator says that it can't vote at this height.
+	Abstains(chain.Key) bool
 	// Prompt reports that IsGone is recent enough to end a round by.
 	Prompt() bool
 	// RoundTrip is how long a quorum has lately taken to answer this node, or 0.
@@ -305,7 +307,8 @@ func (m *Machine) stretch(d time.Duration) time.Duration {
 // isDoomed reports that so many have voted against this round that a block would need validators who are gone to reach a stage.
 func (m *Machine) isDoomed(within stage) bool {
 	against := m.tally.against(m.at.Round)
-	return against > 0 && m.isShort() && m.tally.set.MeetsEveryQuorum(against+m.tally.unheard(m.at.Round, within, m.judge.IsGone))
+	isOut := func(key chain.Key) bool { return m.judge.IsGone(key) || m.judge.Abstains(key) }
+	return against > 0 && m.isShort() && m.tally.set.MeetsEveryQuorum(against+m.tally.unheard(m.at.Round, within, isOut))
 }
 
 // isShort is false in a long round. That is the last resort, so it rests on no opinion of who is there.

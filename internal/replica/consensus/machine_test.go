@@ -35,6 +35,7 @@ func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
 func (r *rig) Valid(chain.Hash) Verdict              { return r.valid }
 func (r *rig) Welcome(chain.Round) Verdict           { return r.welcome }
 func (r *rig) ProposerPresence(chain.Round) Presence { return r.presence }
+func (r *rig) Abstains(chain.Key) bool               { return false }
 func (r *rig) IsGone(key chain.Key) bool             { return slices.Contains(r.gone, key) }
 func (r *rig) Prompt() bool                          { return r.prompt }
 func (r *rig) RoundTrip() time.Duration              { return r.roundTrip }

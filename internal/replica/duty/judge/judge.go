@@ -84,6 +84,12 @@ func (j *Judge) IsGone(key chain.Key) bool {
 	return j.Progress.Presence(key) == consensus.Gone || (j.Prompt() && j.Peers.Unheard(key))
 }
 
+// Abstains matters among deputies, where a restart ends a word at once and so can split the voters on whose turn it is.
+func (j *Judge) Abstains(key chain.Key) bool {
+	p := j.Peers.Get(key)
+	return p != nil && !p.Status.Voting && p.Status.Fork == j.Fork() && p.Status.Height+1 == j.Height.Number && j.Height.HasDeputies()
+}
+
 // Prompt reports that all validators keep a pulse.
 func (j *Judge) Prompt() bool { return j.Anchor.Allows(release.Pulses) }
 
