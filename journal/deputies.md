@@ -27,7 +27,7 @@ That ranks as well as the host's own count of stolen time, and as the root of th
 | Only the central sites propose | They hold 40% of the stake, so liars could have five turns in six. |
 | **Each validator cedes its own first turns, for a range of heights that it announces ahead** | Chosen. It needs no agreement but on each validator's own word, and a lie spoils only the liar's turn. |
 
-Liars can still say that they are the quickest, and so double their share of the first turns. That is why half of the stake keeps its turns, and why a height of 0.8 s takes every word back. To delay a payment by 2.5 s, a third of the stake needs one drawn turn, which it has with a chance of 0.33. As deputies it needs over three in a row, with a chance under 0.29. [A second reading](reading-deputies-and-early-cuts.md) showed that liars could get far more than double, and mended the way that it found.
+Liars can still say that they are the quickest, and so double their share of the first turns. That is why half of the stake keeps its turns, and why a height of 0.8 s takes every word back. To delay a payment by 2.5 s, a third of the stake needs one drawn turn, which it has with a chance of 0.33. As deputies it needs over three in a row, with a chance under 0.29. [A second reading](reading-deputies-and-early-cuts.md) showed that liars could get far more than double, so [one height in eight is now never ceded](kept-turns.md).
 
 **The price** is in [the bounds on hostile turns](../docs/promises.md#hostile-turns): a streak of slow turns can begin with two ceded ones. Taking the word back at once would have saved one, but nodes would then disagree on the very next turn.
 

@@ -35,9 +35,13 @@ In `TestLiarsThatHaveEveryCededTurnKeepToTheBoundOnHostileTurns` no honest valid
 | One in eight | 149 | 179 | 480 |
 | All | 150 | 354 | 570 |
 
-The guess was that one in eight would cost 100 ms, since a ceder's block had taken that much longer. That was before [early cuts](cutting-ahead.md), which take the proposer's execution and syncs off the path.
+The guess was that one in eight would cost 100 ms, since a ceder's block had taken that much longer. [Early cuts](cutting-ahead.md) have since taken the proposer's execution and syncs off the path. But the simulator's stalls are milder than real ones, so this table is too kind.
 
-Among 150 machines of 4 cores at 750 payments a second, the time from one cut to the next block's commit was typically 281 ms at 30 kept heights and 280 at 214 others. The slowest were 325 and 329. No run on badly robbed machines has had kept turns.
+Among 150 machines of 4 cores at 750 payments a second, the time from one cut to the next block's commit was typically 281 ms at 30 kept heights and 280 at 214 others. The slowest were 325 and 329.
+
+**On robbed machines they do cost the tail.** In one run of `bf41ac20` on the reference cluster at 3,000 a second, that time was 396 ms at 21 kept heights and 379 at 150 others, and the p90s were 563 and 421. The run's one failed round was a kept turn. Its proposer had lost 0.9 of its 2 cores, took 0.85 s to store the batch before, and kept its pulse meanwhile. So all waited a second for it, and the worst final wait was 2.05 s where the other windows had 0.5 to 0.65.
+
+Such a proposer could give its round up as soon as it finds its ledger behind. But liars that held the batch before could bring that about, and so have a second draw in each lap. Waiting until the fault is plainly its own would have saved about 0.5 s here. Neither was built.
 
 - A validator on probation is passed over at a kept height, which takes a round of about 60 ms. The test of calm deputies had to allow for that.
 - A chain whose blocks take over 312 ms has no deputies.

@@ -19,6 +19,8 @@ The member in site d logged each entry about 8 ms after the one in c, and yet th
 
 The run that took 121 ms shows the same steps: the first node after 3 ms, half after 37 and nine-tenths after 77. That explains the 16 ms that it lost after the log, and has nothing to do with early cuts. The 10 ms before the log were not explained. No node can do better while its view lags, so nothing was changed.
 
+A later run on the reference cluster had that validator in site a, and site d heard about 80 ms after the first member had logged.
+
 The proof came after the quorum's word in 18% of the blocks, and over 15 ms after it in 1.5%. A prover in every near site would mend that. Taking those delays out of the logs moved the p99 of a window by 0 to 6 ms, so it was not built.
 
 ## The first seconds
@@ -37,6 +39,8 @@ A rest now counts only against ceding, and a resting height is slow if it ends 0
 | 25,000 a second | 830, 740 to 1,030 | 840, 710 to 1,060 |
 
 The medians differ by less than the seeds do. That is the early cuts alone. Deputies still wait for 15 blocks, since one that leaves payments out looks just like an idle chain. So robbed machines keep their turns for a load's first 2 s. Neither mend has run on such machines.
+
+A run on them just before these mends had a first 3 s in which a block took 430 ms from the cut before, against 379 later, and the far site proposed half of them. In those seconds proofs also came 50 ms later, and the members needed 45 ms longer to log an entry. That was not traced.
 
 ## A failure that the new draws found
 
