@@ -35,8 +35,10 @@ const Escrow = v.object({
 export type Escrow = v.InferOutput<typeof Escrow>;
 
 const Claimed = v.object({
-  /** What this very call had paid out. Another may have come first, so only `left` says whether all is paid. */
+  /** What the request that was answered had paid out. Only `left` says whether all is paid. */
   paid: Uint,
+  /** What other requests have just had paid. They may be this call's own, which asks a second member beside a slow one. */
+  earlier: Uint,
   /** What the cap on the outflow holds back until `reopens`, in Unix milliseconds. */
   left: Uint,
   reopens: v.optional(Uint),
@@ -46,7 +48,7 @@ export type Claimed = v.InferOutput<typeof Claimed>;
 const PaidOut = v.object({
   to: v.optional(Hash),
   amount: Uint,
-  /** Says that another call had made the payout, perhaps to another address. */
+  /** Says that another request had made the payout: one of this call's own, or one for another address. */
   earlier: v.boolean(),
 });
 export type PaidOut = v.InferOutput<typeof PaidOut>;
@@ -85,7 +87,7 @@ export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise
   const { closed } = await escrowOf(chain, signal);
   if (closed) {
     const { amount, earlier } = await payOut(chain, closed, { account: exitOf(to), to }, signal);
-    return { paid: earlier ? 0n : amount, left: 0n };
+    return { paid: earlier ? 0n : amount, earlier: earlier ? amount : 0n, left: 0n };
   }
   const claimed = await retry(signal, async () => {
     const { checkpoint } = await chain.anchor.terms(signal);

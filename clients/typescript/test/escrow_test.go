@@ -45,3 +45,17 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 	other.want(withdraw+status, "final")
 	other.wantError(`wallet.withdraw({key: "more", amount: 70n})`, "Refusal", "escrow_closed")
 }
+
+// A slow call is also sent to a second member, so even a lone claim may be answered as a repeat.
+func TestARepeatedClaimTellsWhatTheFirstHadPaid(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
+	p := openSite(t).connect(t, net, 0, net.URLs...)
+	p.await(escrowIsOn)
+	p.want(`wallet.withdraw({key: "out", amount: 70n})`+status, "final")
+	net.Hold()
+	for _, claimed := range []string{"70,0,0", "0,70,0"} {
+		p.want(`client.claim(wallet.address).then((c) => [c.paid, c.earlier, c.left])`, claimed)
+	}
+}
