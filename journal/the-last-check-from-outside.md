@@ -49,6 +49,7 @@ Neither checks the targets of 0.5 s and 1.5 s, a coalition of liars, a validator
 | Scenarios sent their rivals only once the whole replay was over. | Too loose, since none could then win. They now start at its first batch. |
 | A run of another chain's transactions may unpack, if every signature then fails. | As strict, once the same check passes them on their own chain. |
 | The drawn validator proposes at a height that is never ceded. | As strict. |
+| An idle validator's word may say how long its turn takes. | As strict. It still may cede and offer nothing. |
 | At such a height, a stalling validator may be passed over at the cost of a round. | **Weaker.** It is the price of the bound on hostile turns, and excuses nothing else. |
 
 `replay-rivals` posted 662 of its 1,000 rivals before their payments were back, and none won. With the ledger's pause taken out it still passed, since honest proposers also keep rivals out. With both taken out, 431 receipts were revoked and it failed.
@@ -64,5 +65,7 @@ Neither checks the targets of 0.5 s and 1.5 s, a coalition of liars, a validator
 | `c4c894fb` | Audit, seed 940103, at 100 ms and three times the load | Passed: 61,326 rolled back, 18 receipts revoked as the manual allows |
 | `c4c894fb` | Soak: `halves`, `standby` | Passed: 9 half-failures with no reset, 2 rescues and a takeover. Finality paused for 0.4 to 1.1 s. |
 | `95b72d27` | Soak: `halves` twice, with collectors and 3,000 more payments a second | Passed: 12 half-failures with no reset, and a rescue. Finality paused for 0.5 to 1.5 s, and once for 2.3 s in freezes with loss. |
+| `95b72d27` | Soak: `wayout`, `restores` | Passed: 53 restores of the anchor kept all 776 final blocks. |
+| `47fce01f` | Soak: `doctor` | The right rule caught 45 planted errors, and two had nothing to be planted in. One fell before protocol 8, so only other rules caught it. It is now planted later, and its own does. |
 
-The day's changes to sudden loads, failovers and deputies were also read. That found no way to a wrong answer, and two leads that were not run. A proposer can make a quiet chain busy with a part whose signatures nobody has checked yet, though a peer's word that it is cancelling could already do that. And a member that wakes from a freeze can take a rival's old request for a grant, which would cost one needless election.
+The day's changes to sudden loads, failovers and deputies were also read. That found no way to a wrong answer, and two leads, which were not run. A proposer could make others drop their offers with a part that nobody had checked, which `623fb88e` has since mended. And a member that wakes from a freeze can take a rival's old request for a grant, which would cost one needless election.
