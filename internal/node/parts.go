@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"path/filepath"
+	"runtime"
 
 	"harbor.example/kestrel/chain"
 	anchorlog "harbor.example/kestrel/internal/anchor"
@@ -148,7 +149,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 
 	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
-		Tree:  n.treeSettings(links),
+		Tree: n.treeSettings(links), Cores: runtime.GOMAXPROCS(0),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
 		Data: data, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history.Writer, ObserverNeeds: n.history.Writer.FirstNeeded, Log: n.log,

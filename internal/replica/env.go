@@ -91,6 +91,8 @@ type Config struct {
 	RequireProtocol func(release.Protocol)
 	// SegmentBytes is the size at which the block log starts a new file.
 	SegmentBytes int64
+	// Cores is how many threads can run at once, or 0 if that is not known.
+	Cores int
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.
 	DirectBytes int
 	// AlwaysBusy sends even one payment to its owner. It is for tests, since on a quiet chain it costs a hop: see journal/owners.md.

@@ -149,7 +149,7 @@ func (r *Replica) openSpreading() {
 	r.spread = spread.New(spread.Config{
 		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.voter(), Key: r.basis.Key, Verifier: r.basis.Verifier,
 		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress},
-		Pool: r.cfg.Pool, Packer: r.cfg.Store, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
+		Pool: r.cfg.Pool, Packer: r.cfg.Store, Cores: r.cfg.Cores, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
 		Allows: r.basis.Anchor.Allows,
 	}, r.catchUp.Needs)
 }

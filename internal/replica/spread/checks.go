@@ -11,8 +11,12 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// Runs wait up to checkDelay for more, since signatures are cheapest in large numbers.
-const checkDelay = 30 * time.Millisecond
+const (
+	// Runs wait up to checkDelay for more, since signatures are cheapest in large numbers.
+	checkDelay = 30 * time.Millisecond
+	// ledgerCores is the most that executing a batch keeps busy.
+	ledgerCores = 3
+)
 
 func (r *Runs) queue(held *run) {
 	held.queued, r.unchecked = true, append(r.unchecked, held)
@@ -25,20 +29,24 @@ func (r *Runs) forgetNeeds() {
 	}
 }
 
-// NextCheck returns a job that verifies the most urgent runs, or nil.
-// Jobs go one at a time, on all cores. With neededOnly, runs that no batch waits for are left for later.
-func (r *Runs) NextCheck(neededOnly, hurry bool) Job {
+// NextCheck returns a job that verifies the most urgent runs, or nil. Jobs go one at a time, on all cores. While a block
+// is at work, runs that no batch waits for are left to the time of its votes. But that time does not grow with the load, so
+// a pile is checked meanwhile if there are cores to spare, in jobs that are too small to take them all. See journal/sudden-load.md.
+func (r *Runs) NextCheck(blockAtWork, hurry bool) Job {
 	if r.checking != nil || len(r.unchecked) == 0 {
 		return nil
 	}
 	needed := slices.ContainsFunc(r.unchecked, func(held *run) bool { return held.needed })
-	if neededOnly && !needed {
+	most, besideBlock := r.runsAtOnce(), blockAtWork && !needed
+	if besideBlock && r.Cores <= ledgerCores {
 		return nil
+	} else if besideBlock {
+		most = r.checkAtMost()
 	}
 	// A run that is not live is checked only for a batch, so that a hostile proposer has the cores in no round but its own.
 	waiting := slices.DeleteFunc(slices.Clone(r.unchecked), func(held *run) bool { return !held.needed && (needed || !held.live) })
-	chosen, count := r.nextInLine(waiting)
-	if len(chosen) == 0 || (!needed && !hurry && count < r.checkAtMost() && !r.Clock.Reached(chosen[0].arrived.Add(checkDelay))) {
+	chosen, count := r.nextInLine(waiting, most)
+	if len(chosen) == 0 || (besideBlock && count < most) || (!needed && !hurry && count < r.checkAtMost() && !r.Clock.Reached(chosen[0].arrived.Add(checkDelay))) {
 		return nil
 	}
 	bodies, taken := make([][]byte, len(chosen)), make(map[*run]bool, len(chosen))
@@ -54,7 +62,7 @@ func (r *Runs) NextCheck(neededOnly, hurry bool) Job {
 
 // nextInLine returns a job's worth of some runs. The oldest get half of it, so that none starves. The rest
 // goes to the owners with least waiting for their stake, so that one's flood holds up no other's runs.
-func (r *Runs) nextInLine(waiting []*run) (chosen []*run, count int) {
+func (r *Runs) nextInLine(waiting []*run, most int) (chosen []*run, count int) {
 	queued, shares := map[chain.Key]int{}, r.owners.present().shares
 	type place struct {
 		*run
@@ -63,14 +71,14 @@ func (r *Runs) nextInLine(waiting []*run) (chosen []*run, count int) {
 	var line []place
 	for _, held := range waiting {
 		queued[held.origin] += held.count()
-		if count < r.runsAtOnce()/2 {
+		if count < most/2 {
 			chosen, count = append(chosen, held), count+held.count()
 		} else {
 			line = append(line, place{held, float64(queued[held.origin]) / shares[held.origin]})
 		}
 	}
 	slices.SortStableFunc(line, func(a, b place) int { return cmp.Compare(a.load, b.load) })
-	for ; len(line) > 0 && count < r.runsAtOnce(); line = line[1:] {
+	for ; len(line) > 0 && count < most; line = line[1:] {
 		chosen, count = append(chosen, line[0].run), count+line[0].count()
 	}
 	return chosen, count

@@ -49,6 +49,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Allows reports that the anchor's log has switched a version on.
 	Allows func(release.Protocol) bool
+	// Cores is as in replica.Config.
+	Cores int
 	// DirectBytes is the most to send to all peers without relays. 0 is the default.
 	DirectBytes int
 	// AlwaysBusy sends even one payment to its owner. It lets small tests reach that path, and otherwise only costs a hop.
