@@ -217,3 +217,20 @@ func TestRunsAreNotLostWhileTheCoresAreBehind(t *testing.T) {
 		t.Errorf("the next batch took %d of 10", got)
 	}
 }
+
+func TestOnlyAPileOfRunsIsCheckedBesideABlockAndOnlyOnSpareCores(t *testing.T) {
+	for _, c := range []struct{ cores, runs, want int }{{2, 18, 0}, {4, 7, 0}, {4, 18, 8}} {
+		r := newRigOf(self, 8000, equalStakes...)
+		r.Runs.Cores = c.cores
+		each := r.cfg.checkAtMost() / 8
+		for owner := range c.runs {
+			r.show(2+owner, runOf(owner*each, each, 0))
+		}
+		if job := r.Runs.NextCheck(true, true); job != nil {
+			job()()
+		}
+		if r.verified != c.want*each {
+			t.Errorf("on %d cores it checked %d of %d runs, want %d", c.cores, r.verified/each, c.runs, c.want)
+		}
+	}
+}
