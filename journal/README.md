@@ -94,6 +94,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [deputies](deputies.md): far and stalling validators cede their turns.
 - [cutting-ahead](cutting-ahead.md): the next batch crosses during the votes, and voters make the block themselves.
 - [reading-deputies-and-early-cuts](reading-deputies-and-early-cuts.md): a second reading of those two, and of the roll call after a takeover.
+- [reading-short-forms-and-heirs](reading-short-forms-and-heirs.md): a second reading of short transactions, heirs and the offers' budget.
 - [kept-turns](kept-turns.md): one height in eight is never ceded, which bounds what deputies give liars.
 - [the-calm-tail](the-calm-tail.md): a load's first seconds, and the way from `committed` to `final`.
 - [cost-of-a-pass](cost-of-a-pass.md): a pass of the loop looks only at the peers that changed.
