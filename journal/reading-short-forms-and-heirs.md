@@ -9,7 +9,7 @@ The reader was a model that had written none of them. It found no loss and no ha
 | [The offers' budget](sudden-load.md) | A node believed a part of junk that a liar showed to it alone, for a round that never came, and dropped the offers for its own turn. With 30% liars among 60, the simulated p99 to a commit went from 270 to 630 ms. | Offers are now dropped only on a commit. See `TestLiarsCannotFeignARushToHaveOffersDropped`. |
 | A claim from TypeScript | It could say that nothing was paid, and nothing was left, of a withdrawal that it had just had paid. | [Mended](bugs/claim-hides-its-payout.md) |
 | [The short form](transactions-at-a-rush.md) | `fe381d72` also speaks protocol 8, and misreads it. On a busy chain with both builds, the older barred honest owners as forgers. Waits reached 19 s on two starved cores, from 5 s before any node had moved. Nothing was lost, and a quiet chain waited 0.5 s at most. | Left, since that commit is no release. `3a79a525` has no transactions. |
-| A rival's request as its pre-vote | Two of five members may stand at once. The vote split in 4 of 480 simulated elections, against 1 before, and each of those took about 1.4 s. That is too few to be sure. Three members never split in 360. | Left, as the median among five is 33 to 68 ms better. |
+| A rival's request as its pre-vote | Two of five members may stand at once. The vote split in 4 of 480 simulated elections with uneven delays, against 1 before, and each of those took about 1.4 s. That is too few to be sure. Three members never split in 360. | Left, as the median is 33 to 47 ms better. |
 | [A site is missed sooner](heirs.md) | Three of ten validators froze together 24 times, for 225 to 900 ms. In two seeds the p99 went from 0.96 and 0.98 s to 1.14 and 1.02 s, with half the failed rounds. Perhaps the earlier alarm is false more often, and so lengthens the next wait. Stalls of one or of six cost about what they did. | Left |
 
 ## What held
