@@ -17,6 +17,7 @@ var (
 	rushRobbed     = flag.Bool("rush-robbed", true, "whether the hosts take the machines' time")
 	rushBatch      = flag.Int("rush-batch", 1<<19, "its max_batch; a lower one scales a busy chain down, with the rates")
 	rushLosesSite  = flag.Bool("rush-loses-site", false, "whether the central site goes silent half a second into it")
+	rushSlowest    = flag.Float64("rush-slowest", 0, "the share by which the slowest machine takes longer than the quickest")
 	rushSeed       = flag.Uint64("rush-seed", 0, "the seed of BenchmarkRush")
 )
 
@@ -39,6 +40,9 @@ func BenchmarkRush(b *testing.B) {
 		w.runFor(2 * time.Second)
 		if *rushRobbed {
 			w.robMachines()
+		}
+		for i, n := range w.nodes {
+			n.slowerBy = *rushSlowest * float64(i*7%len(w.nodes)) / float64(len(w.nodes))
 		}
 		crowd := w.gatherCrowd()
 		crowd.offer(*rushFrom, 4*time.Second)
