@@ -49,6 +49,6 @@ The new median is 3% lower, and well inside the old build's range. So no fall sh
 
 ## What is left
 
-- **A sudden rise on a quiet chain.** Turning busy on one large batch would also turn a calm chain busy after a stall, which costs it a hop for 5 s. A smaller limit on what a proposer spells out would hide the rate that the rule goes by. The proposer's word that it left offers waiting could tell the two apart. That is not built. [A rival](alternatives/fewer-offers-in-a-quick-batch.patch) limits a large set's batch to 8,192 offered entries, and turns the chain busy at three quarters of that. In the run above it would have done so 1.3 s sooner, and at 3,000 a second it would also do so after any stall of a second. The simulator, at an eighth of the sizes, shows neither the slow start nor a gain: a p99 of 490, 670 and 580 ms without it, and 500, 670 and 690 with it. So it waits for a run among 150.
+- **A sudden rise on a quiet chain.** Turning busy on one large batch would also turn a calm chain busy after a stall, which costs it a hop for 5 s. A smaller limit on what a proposer spells out would hide the rate that the rule goes by. The proposer's word that it left offers waiting could tell the two apart. That is not built. [A rival](alternatives/fewer-offers-in-a-quick-batch.patch) limits a large set's batch to 8,192 offered entries, and turns the chain busy at three quarters of that. In the run above it would have done so 1.3 s sooner, and at 3,000 a second it would also do so after any stall of a second. The simulator, at an eighth of the sizes, shows neither the slow start nor a gain: a p99 of 490, 670 and 580 ms without it, and 500, 670 and 690 with it. So it waits for a run among 150. [A budget for offers](sudden-load.md) has since halved the wait.
 - **Executing the next batch during the votes,** for batches of runs. Runs can't be named until the batch before has settled them.
-- 100,000 a second on 4 cores has not been run.
+- 100,000 a second on 4 cores [was run later](sudden-load.md#100000-a-second-among-150).

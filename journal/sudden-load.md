@@ -34,7 +34,7 @@ The last row compares other machines and other work too. **It misses the 1 s.** 
 
 An owner had trust for about 320 entries among 150, and earned more only by confirmed runs in the same batch. At 100,000 a second its one run for each block has 500, and is confirmed too late. So runs waited a block, and went in pairs. What its runs paid in the last batches now earns trust too.
 
-Among 40 simulated validators, scaled down to that ratio, batches had swung between 2,600 and 8,300 and became even. The typical wait to a commit was 510 and 380 ms for two seeds, against 560 and 390, and the p99 910 and 750 against 930 and 790. Those runs also had the longer wait for checks below, which no run of that size was seen to use.
+Among 40 simulated validators, scaled down to that ratio, batches had swung between 2,600 and 8,300 and became even. The typical wait to a commit was 510 and 380 ms for two seeds, against 560 and 390, and the p99 910 and 750 against 930 and 790. Those runs also had the longer wait for checks below, so that is not the gain of trust alone.
 
 ## 100,000 a second among 150
 
