@@ -41,7 +41,11 @@ Among 150 machines of 4 cores at 750 payments a second, the time from one cut to
 
 **On robbed machines they do cost the tail.** In one run of `bf41ac20` on the reference cluster at 3,000 a second, that time was 396 ms at 21 kept heights and 379 at 150 others, and the p90s were 563 and 421. The run's one failed round was a kept turn. Its proposer had lost 0.9 of its 2 cores, took 0.85 s to store the batch before, and kept its pulse meanwhile. So all waited a second for it, and the worst final wait was 2.05 s where the other windows had 0.5 to 0.65.
 
-Such a proposer could give its round up as soon as it finds its ledger behind. But liars that held the batch before could bring that about, and so have a second draw in each lap. Waiting until the fault is plainly its own would have saved about 0.5 s here. Neither was built.
+A second run had no failed round, and a worst final wait of 1.37 s. That was a kept turn too. Its proposer had lost 1.1 cores, stalled for half a second, and needed 0.2 s more to cut its batch. **So the bound is not free on such machines:** builds without it had 0.73 to 0.97 s, though on other machines and days.
+
+The next thing to try is to pass over, at kept heights only, a validator whose own word says that its signatures stall. Liars can't steer that measure as they can a round trip. It costs a hop, and such stake would count in the bound as absent stake does.
+
+Such a proposer could also give its round up as soon as it finds its ledger behind. But liars that held the batch before could bring that about, and so have a second draw in each lap. Waiting until the fault is plainly its own would have saved about 0.5 s here. None of these was built.
 
 - A validator on probation is passed over at a kept height, which takes a round of about 60 ms. The test of calm deputies had to allow for that.
 - A chain whose blocks take over 312 ms has no deputies.
