@@ -33,6 +33,20 @@ A transaction of one transfer has three entries and 315 bytes of its own, where 
 
 **A transaction costs 1.38 to 1.42 times an order, and the target is 1.25.** It was 1.7 to 1.8, in runs that fell behind. The gain for the mixed load is within the noise, since links cost little on one machine. With only transactions, the new build too committed only 92,000 a second, though its typical wait was 0.26 s. Why was not traced.
 
+## Plain payments and an idle chain
+
+The same script ran the last release and `b93dfdb3` in turn, each at its default pace, with half of the senders paying by orders. The host took a varying share of the machine, mostly from the new build's runs.
+
+| Case | `3a79a525` | With fast blocks |
+|---|---|---|
+| CPU at 150,000 a second, µs a payment | 13.4, 12.4, 12.8, 12.5 | 14.4, 14.4, 14.4, 14.0 |
+| Its p99 to `final`, in s | 1.28, 1.22, 1.25, 1.26 | 0.38, 0.32, 0.31, 0.29 |
+| Thousands committed a second, when 250,000 filled the five doors' cores | 152, 204, 179 | 162, 147, 144 |
+| An idle validator's cores | 0.018 each time | 0.017 to 0.019 |
+| Its writes, in kB a second | 50 to 52 | 47 to 48 |
+
+So both hold 150,000 a second, and an idle chain costs the same. **But a plain payment takes about 13% more CPU, and in overload the median run committed 18% less.** Smaller batches, which share less of the tree and of each check of signatures, are the likely cause. It was not profiled, and 600,000 a second was not run.
+
 ## Costs of a large ledger
 
 | Cost | Mend | Evidence |
