@@ -288,4 +288,5 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [contradictions](contradictions.md): where two documents disagreed, and whether any promise got weaker.
 - [trying-the-fixes-of-protocol-8](trying-the-fixes-of-protocol-8.md): signers, damaged files and the other fixes, tried on real processes by a tester who wrote none of them.
 - [second-readings](second-readings.md): tests that a second reader found weaker.
+- [closing-the-lists](closing-the-lists.md): 270 scripts of old bugs, the packages as a newcomer meets them, three missed targets, and the tests that are gone.
 - [outdated-scripts](outdated-scripts/README.md): how to run testers' scripts that new defaults stop.
