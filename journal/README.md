@@ -22,7 +22,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 7. [orders-in-the-ledger](orders-in-the-ledger.md): the ledger pays each order once, so [a wallet keeps nothing](thin-wallet.md).
 8. [halts](halts.md): how a few could stop the chain, and why the simulator had missed it.
 
-**A payment is final in about half a second.**
+**The typical payment is final in about half a second.**
 
 9. [where-the-time-goes](where-the-time-goes.md): a payment's wait among 150, phase by phase, beside its limit.
 10. [rounds-without-gossip](rounds-without-gossip.md): rounds change by wishes, since gossip costs too much.
