@@ -153,6 +153,12 @@ func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	chosen := p.offeredWithin(distance, after, way)
+	// A transaction that is larger than the room goes last. If it can't pay, it would otherwise keep all others from every turn.
+	isLarge := func(e *entry) bool { return e.Room() > most }
+	if slices.ContainsFunc(chosen, isLarge) {
+		large := slices.DeleteFunc(slices.Clone(chosen), func(e *entry) bool { return !isLarge(e) })
+		chosen = append(slices.DeleteFunc(chosen, isLarge), large...)
+	}
 	for _, e := range chosen[:countWithin(chosen, most)] {
 		payments = append(payments, e.Payment)
 	}

@@ -195,3 +195,11 @@ func TestEndingAPayrollThatIsInRunsMakesAnOwnerWary(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionLargerThanATurnsRoomKeepsNoOtherFromIt(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	large, small := r.transaction(0, "large", 200), r.transaction(2, "small", 1)
+	r.submit(large, small)
+	offers, _ := r.pool.Offers(0, ToProposers, 50)
+	expect(t, offers, small, large)
+}

@@ -69,7 +69,7 @@ func (o *Offerer) Next(round Round) SendJob {
 			if onlyOrders {
 				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
 			}
-			counts[i] = t.count + chain.RoomOf(payments)
+			counts[i] = t.count + min(chain.RoomOf(payments), rooms[i]) // a large transaction leaves the spare room
 			switch {
 			case len(payments) == 0:
 			case t.proposer == o.Self:
