@@ -37,7 +37,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 16. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
 17. [summaries](summaries.md): costs stay flat as the anchor's log ages.
 
-## The anchor
+## The anchor, and quick finality
 
 - [deadlines-research](deadlines-research.md): how other rollups enforce deadlines on their settlement layer.
 - [anchor-rules](anchor-rules.md): the log, epochs and validator sets.
