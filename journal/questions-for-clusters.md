@@ -142,3 +142,7 @@ All but the rush are one client's longest waits in a second. The run showed four
 - Nodes peaked at 15.6 of their 16 GB, and ended with 3.4 of 24 GB of disk free.
 - The check could not replay the ledger. Nodes had pruned batches with transactions, which no seed gives again, and the load kept only the first 2 million entries.
 - The load's own jobs never ended, since wallets among 200 million are too poor for its sums.
+
+## 15. What does the card day cost among 150?
+
+Twelve validators each own a twelfth of the senders and vote all to all, so question 14 says little of 150 owners, of collectors and deputies, or of a quorum that needs a hundred survivors. Its four faults are mended, and so are some causes of a sudden load's and a lost site's waits, which only the simulator has judged. The run is the card cluster, with clients of 8 cores.
