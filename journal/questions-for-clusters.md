@@ -146,3 +146,9 @@ All but the rush are one client's longest waits in a second. The run showed four
 ## 15. What does the card day cost among 150?
 
 Twelve validators each own a twelfth of the senders and vote all to all, so question 14 says little of 150 owners, of collectors and deputies, or of a quorum that needs a hundred survivors. Its four faults are mended, and so are some causes of a sudden load's and a lost site's waits, which only the simulator has judged. The run is the card cluster, with clients of 8 cores.
+
+**Answer.** See [the card day](the-card-day.md).
+
+## 16. What are the reference cluster's waits after the mends of failovers and deputies?
+
+One height in eight is no longer ceded, a lost proposer has an heir, and silence is counted from earlier. All three act only among over 32 validators with real distances. The one run of them among 150 had four cores each and a quarter of the load.
