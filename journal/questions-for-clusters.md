@@ -152,3 +152,9 @@ Twelve validators each own a twelfth of the senders and vote all to all, so ques
 ## 16. What are the reference cluster's waits after the mends of failovers and deputies?
 
 One height in eight is no longer ceded, a lost proposer has an heir, and silence is counted from earlier. All three act only among over 32 validators with real distances. The one run of them among 150 had four cores each and a quarter of the load.
+
+**Answer.** See [where the time goes](where-the-time-goes.md#with-kept-turns-and-heirs).
+
+## 17. Does the card day keep up with a rush once runs are checked beside a block?
+
+In question 15 a rush committed 75,000 to 85,000 a second on half of the cores, since checking and executing took turns. The mend acts only on machines near their limit, and neither the simulator nor six validators on one machine showed a difference. One of that run's four clients also had most of its cores taken by its host.
