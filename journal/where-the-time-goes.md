@@ -289,3 +289,93 @@ Half a second did not hold on the next cluster. There the host took 0.12 to 0.15
 - **The tail may be the newer build's.** Its worst waits were 0.88 and 0.97 against 0.73, and [the rule for ceding](reading-deputies-and-early-cuts.md) had changed. Three runs can't tell. All three worst windows began in the load's first 5 s, when deputies are only starting.
 - **The reset cost no more than a calm start.** The new fork's first block came after 0.21 s, no receipt was revoked, and all four clients' checks of the ledger passed. The ledger was not checked in the other runs.
 - **The rival rule gains nothing that shows,** against 3.76 s on the better machines, so it stays out.
+
+## With kept turns and heirs
+
+The host took 0.16 to 0.28 of a core from the median machine, and over 0.7 from the worst tenth. Each calm run sent 3,000 a second for 40 s to a chain that was idle, with no warm-up, and its ledger was checked. They are in the order in which they were made.
+
+| Build | To `committed`, in ms: typical / slowest 1% | To `final` | Worst final wait, in s |
+|---|---|---|---|
+| `bf41ac20`, with [kept turns](kept-turns.md) and [heirs](heirs.md) | 360 / 1,700 | 510 / 1,880 | **2.05** |
+| The same again | 350 / 1,040 | 460 / 1,130 | **1.37** |
+| `fe381d72`, with neither | 340 / 660 | 460 / 810 | **0.96** |
+| `8c9ac7ab`, which also cuts ahead sooner after a rest | 350 / 830 | 550 / 980 | **1.51** |
+
+**The bound on hostile turns costs the calm tail on such machines.** In each newer run the worst 10 s hold one height that is never ceded: 96, 208 and 200. In the first two, its proposer's machine had lost about half of its cores and stalled. The third was not traced further. The older build has no such heights, and its worst wait was its first seconds. That is one run of it against three, so the size of the cost is rough. We kept the bound, since a hostile deputy's turns were otherwise not bounded at all.
+
+Outside those heights the slowest 1% of each second took 0.52 to 0.62 s in the second run. So half a second is missed here even without them: a block takes 150 ms, where machines that were robbed less made one in 104.
+
+These are the last run's tables.
+
+| A payment | Milliseconds: typical / slowest 1% |
+|---|---|
+| From when it was due until its batch was cut | 128 / 489 |
+| From then until its client heard `committed` | 227 / 407 |
+| From then until it heard `final` | 181 / 510 |
+| In all, to `committed` | 357 / 872 |
+| In all, to `final` | 551 / 1022 |
+
+| Milliseconds from a batch's cut: typical block / slowest 1% | The first | Half | A quorum | 90% | The last |
+|---|---|---|---|---|---|
+| Has the proposal | 26 / 100 | 63 / 161 | 77 / 174 | 94 / 201 | 155 / 396 |
+| Has the batch | 26 / 100 | 63 / 161 | 77 / 174 | 94 / 201 | 166 / 444 |
+| Has checked it | 53 / 102 | 75 / 165 | 88 / 179 | 100 / 206 | 215 / 581 |
+| Has executed and stored it | 62 / 138 | 85 / 174 | 98 / 202 | 116 / 221 | 257 / 684 |
+| Has signed a prevote | 63 / 139 | 86 / 176 | 100 / 203 | 119 / 222 | 258 / 684 |
+| Has a quorum's prevotes | 134 / 230 | 152 / 246 | 159 / 247 | 167 / 252 | 265 / 684 |
+| Has signed a precommit | 138 / 236 | 156 / 248 | 164 / 251 | 175 / 270 | 286 / 693 |
+| Has committed | 199 / 290 | 219 / 319 | 224 / 325 | 231 / 339 | 310 / 719 |
+| A member has the proof | 266 / 548 | | | | 266 / 548 |
+| A member has logged it | 382 / 702 | | | | 445 / 759 |
+| Has the anchor's entry | 384 / 704 | 417 / 731 | 423 / 746 | 430 / 753 | 484 / 821 |
+
+| From one commit to the next, at the first 90% of the validators | Mean milliseconds | Share |
+|---|---|---|
+| Waiting for the proposal | 21.1 | 13% |
+| Waiting for the batch | 0.0 | 0% |
+| Computing: signatures | 2.4 | 1% |
+| Computing and on disk: the batch | 10.0 | 6% |
+| On disk: the prevote | 1.8 | 1% |
+| Waiting for prevotes | 63.6 | 39% |
+| On disk: the lock and the precommit | 4.2 | 3% |
+| Waiting for precommits | 59.8 | 37% |
+
+| Most often in the last tenth to commit | Site | Share of blocks | Its machine's busy cores | Taken by the host |
+|---|---|---|---|---|
+| node12 | d | 84% | 0.48 | 1.32 |
+| node90 | d | 75% | 0.55 | 0.97 |
+| node114 | d | 56% | 0.67 | 0.52 |
+| node129 | a | 55% | 0.51 | 1.21 |
+| node71 | d | 54% | 0.45 | 1.02 |
+
+The last tenth were 17% in a, 7% in b, 18% in c, 56% in d.
+
+| A validator's machine, each second | Median | 90% | Most |
+|---|---|---|---|
+| The node's process, in cores | 0.32 | 0.40 | 0.48 |
+| Its loop, busy | 0.14 | 0.21 | 0.39 |
+| Its Ledger lane, busy | 0.06 | 0.10 | 0.35 |
+| Its Durable lane, busy | 0.06 | 0.13 | 0.42 |
+| Its Parallel lane, busy | 0.07 | 0.13 | 0.47 |
+| All programs, in cores | 0.24 | 0.32 | 0.43 |
+| The kernel, in cores | 0.30 | 0.36 | 0.46 |
+| Taken by the host, in cores | 0.28 | 0.78 | 1.32 |
+| Thousands of messages sent | 0.18 | 0.64 | 1.32 |
+| Thousands of TCP segments sent | 3.20 | 7.75 | 14.01 |
+| MB sent to peers | 0.14 | 3.80 | 8.47 |
+
+### Through a fault
+
+One run of `bf41ac20` had all these faults in turn, for 10 to 12 s each, at moments that were not aimed at a turn. Its worst final wait was **2.06 s**, as the mute site returned. Every promise held, and the model replayed the ledger. The table has the p99 of the worst single second, which is harsher than that of the worst 10 s. Between the faults it was 0.7 to 0.9 s.
+
+| Fault | The worst second, in s |
+|---|---|
+| Site `a`, with the anchor's leader, is cut off | 2.19; 1.1 to 1.3 while it was gone, and 1.75 at its return |
+| Site `c` hears and is not heard | 2.38; 1.2 to 1.8 meanwhile, and 2.35 at its return |
+| Sites `a` and `c` lose only each other | 1.39 |
+| Site `a`'s links lose 5% of their packets | 0.89 |
+| A reset discards 125 blocks and 57,496 payments | 1.00 at the deadline, and 2.24 a few seconds later. The new fork was anchored after 0.38 s, and no receipt was revoked. |
+
+The logs of all machines were being copied while site `a` was cut off, which may have cost time. The chain had also reset once as it started, since it reused the keys of the run before. The mute site and the late second after the reset were not traced.
+
+An earlier run of `40c5d71f` had machines of 4 cores with only AVX2, and by mistake only one client, at 750 a second. Its worst final wait was 1.52 s, at the lost site. That client's longest waits were 1.24 s with the mute site, 1.14 with two apart, and 0.85 with lost packets.
