@@ -188,6 +188,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [formats](formats.md): entries, batches and payments that can grow.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
+- [the-card-day](the-card-day.md): 200 million accounts among 150, and why a site that is lost after a rush stops payments.
 - [where-the-time-goes](where-the-time-goes.md): the main job among 150, phase by phase, beside its limit.
 - [what-holds-fast-blocks-back](what-holds-fast-blocks-back.md): the tests that kept the thin wallets, fast blocks and suspension out, with each cause and mend.
 - [parts-of-the-client](parts-of-the-client.md): the Go client in four parts whose calls point one way.

@@ -158,3 +158,5 @@ One height in eight is no longer ceded, a lost proposer has an heir, and silence
 ## 17. Does the card day keep up with a rush once runs are checked beside a block?
 
 In question 15 a rush committed 75,000 to 85,000 a second on half of the cores, since checking and executing took turns. The mend acts only on machines near their limit, and neither the simulator nor six validators on one machine showed a difference. One of that run's four clients also had most of its cores taken by its host.
+
+**Answer.** It does, on machines with IFMA, at a wait of 3.4 s. But a site that was lost just after the rush stopped payments for 20 s. See [the card day](the-card-day.md).
