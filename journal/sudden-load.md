@@ -65,3 +65,9 @@ These are p99s to a commit in ms, among 40 simulated validators, for each seed. 
 ## The card day's 7.5 s
 
 `card-day` had once run at under a hundredth of its rates, with [a wait of 7.5 s](failovers-and-returns.md). The same timeline at 200 and 800 a second, on four shared cores, had a worst final wait of 1.38 s, and no payment waited over 1.54 s. So the 7.5 s did not come back, and its cause is unknown: that run's cores were starved, and it had an earlier build.
+
+## Afterwards
+
+The simulator gives its nodes no number of cores, so it never checks a pile beside a block. A second reader forced that on, and 20 directed tests of runs and overload passed, but they reached it only five times.
+
+One random seed then found an older gap, at a block a second. A fresh batch follows a change of the rules at once, but its proposer was offered payments only as the next second came near. So it was empty, and two changes in a row held a payment for over 2.4 s. Nodes now offer to it as they do after an instalment. A directed test's longest wait was 2.15 s before, and is under 1.5.

@@ -113,7 +113,7 @@ func (r *Replica) joinDuties() {
 	r.Courier.Config = courier.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread,
 		Checker: r.checker, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height, Orphans: &r.Orphans, Progress: &r.Progress,
-		DirectBytes: cfg.DirectBytes, Stored: r.markStored, Built: r.Propose.ProposeBuilt,
+		Mandates: &r.Mandates, DirectBytes: cfg.DirectBytes, Stored: r.markStored, Built: r.Propose.ProposeBuilt,
 	}
 	r.Propose.Config = propose.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Signing: r.signing, Peers: r.Peers, Proposals: r.proposals,

@@ -95,3 +95,24 @@ func TestASetGrowsByManyWhoHaveOnlyFollowed(t *testing.T) {
 		}
 	})
 }
+
+// A fresh batch follows a change at once, so its proposer must have been offered the payments by then.
+func TestAChangeOfRulesCostsNoPaymentAnInterval(t *testing.T) {
+	shape := func(p *plan) {
+		noWallets(p)
+		p.validators, p.epoch, p.maxBatch, p.rich, p.extraWallets = 7, time.Minute, 2000, true, 200
+	}
+	playWithGroup(t, 2, 3, shape, func(w *world, _ *anchorGroup) {
+		w.commitBlocks(2)
+		crowd, began := w.gatherCrowd(), w.now
+		crowd.rate, crowd.overdrafts, crowd.swapped, crowd.copied = 20, 0, 0, 0
+		for _, most := range []string{"3000", "4000", "5000"} {
+			w.changeRules(chain.Settings{"max_batch": most})
+			w.runFor(3 * time.Second)
+		}
+		crowd.offer(0, 3*time.Second)
+		longest := crowd.wait(1, began, w.now)
+		w.expect(longest <= 1500*time.Millisecond, "a payment waited %s", longest)
+		crowd.stopped = true
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/checker"
+	"harbor.example/kestrel/internal/replica/duty/mandate"
 	"harbor.example/kestrel/internal/replica/duty/orphans"
 	"harbor.example/kestrel/internal/replica/duty/progress"
 	"harbor.example/kestrel/internal/replica/follow"
@@ -36,6 +37,7 @@ type Config struct {
 	Height   *height.Current
 	Orphans  *orphans.Orphans
 	Progress *progress.Meter
+	Mandates *mandate.Mandates
 
 	// DirectBytes is as in replica.Config.
 	DirectBytes int
@@ -93,8 +95,8 @@ func (c *Courier) offeringRound() spread.Round {
 	if c.PaymentsOverdue() {
 		round.Due, round.NextDue = c.Now(), h.Began.Add(c.BlockInterval()) // only an idle block waits to be due
 	}
-	if c.Orphans.Replay.MayOwe() {
-		round.NextDue = h.Opens // this block may be an instalment, which a fresh batch follows at once
+	if _, changeDue := c.Mandates.DueChange(); changeDue || c.Orphans.Replay.MayOwe() {
+		round.NextDue = h.Opens // this block may be a change of the rules or an instalment, which a fresh batch follows at once
 	}
 	if c.Carrying() || h.Rounds == nil {
 		round.NextDue = c.Now() // this block may take only orphans
