@@ -19,7 +19,7 @@ Of the 256 that had passed, 164 passed at once. These are the other 92:
 |---|---|---|
 | `dead-owners-late-run-beats-cancel` | [Cancelled payments paid again.](bugs/resting-chain-hides-a-late-run.md) | Mended, and it passes. |
 | `known-2-scripted-answer-pays-twice`, `known-7d-forgotten-order-repaid` | [A payroll paid what a clerk had paid by hand.](bugs/thin-wallet-forgets-payments-by-hand.md) | Mended, and both pass. |
-| `payroll-stuck-behind-body-limit` | A step can't shrink, so a gateway must take 150 KB. | Still so. The error says that, and `TestAPayrollKeepsToAGatewaysLimitOnBodies` is weaker than the script. |
+| `payroll-stuck-behind-body-limit` | A step can't shrink, so a gateway must take 150 KB. | Still so, and the error says that. It is an open bug: `TestOpenAPayrollCannotPassAGatewayThatTakesLessThanOneStep`. |
 | 22 on summaries, snapshots, pruning and long carries | They await thousands of idle blocks, or a snapshot every few batches. | They pass on a build that never rests and counts snapshots in batches. Two needed a second run, as their set-up had timed out. |
 | `exit-statement-drops-rows` | It reads a field that a transaction's outcome lacks. | It passes with the new field. |
 | `leavers-stop-in-mid-carry`, and two on a stalled index | Starved cores | They pass unchanged, two at a time. |

@@ -26,6 +26,7 @@ import (
 	"harbor.example/kestrel/internal/base/intake/intaketest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/tx"
 )
@@ -66,17 +67,26 @@ func payRows(ctx context.Context, c *client.Client, payer, rows int) error {
 	return err
 }
 
+func limitingBodies(t *testing.T, node string, limit int64) string {
+	return gateway(t, node, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength > limit {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+		return r.ContentLength > limit
+	})
+}
+
+func TestOpenAPayrollCannotPassAGatewayThatTakesLessThanOneStep(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	cluster(t)
+	kestrels := loneValidator(t)
+	openbug.Expect(t, payRows(kestrels.Context, kestrels.Client(limitingBodies(t, kestrels.URLs[0], 16<<10)), 0, 1000))
+}
+
 func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 	cluster(t)
 	kestrels := loneValidator(t)
-	behind := func(limit int64) *client.Client {
-		return kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
-			if r.ContentLength > limit {
-				w.WriteHeader(http.StatusRequestEntityTooLarge)
-			}
-			return r.ContentLength > limit
-		}))
-	}
+	behind := func(limit int64) *client.Client { return kestrels.Client(limitingBodies(t, kestrels.URLs[0], limit)) }
 	if err := payRows(kestrels.Context, behind(16<<10), 0, 3000); err == nil || !strings.Contains(err.Error(), "need a limit of 150 KB") {
 		t.Errorf("a limit below one step gives %v", err)
 	}
