@@ -43,7 +43,7 @@ The card day at `40c5d71f` had machines of 4 cores with only AVX2. At 25,000 a s
 - **Checks and execution took turns.** A node left its runs alone while it executed a batch, since "the votes will leave them time". Executing and storing took 2.2 µs an entry on the quorum's slowest, which is 0.44 s of each second, on under two cores. Checks needed about as long by estimate, and the votes' time does not grow with the load.
 - **A slow proposer made a tiny batch,** since it names only what it has checked. One named 7 of 584 runs, and that block still took 0.7 s. The next was then twice the usual, and held the checks back for twice as long. Batches swung between 7,000 and 524,000 entries, and machines differed threefold.
 
-A node with four cores or more now checks a pile of runs beside the execution, in jobs of 4,096 entries. Six validators of four threads with AVX2, on one quick machine at 100,000 a second, had worst final waits of 0.71, 0.68 and 0.68 s, against 2.01, 0.70 and 0.70. The host robbed the run of 2.01. Those cores were far from their limit, so this shows that it does no harm, and little more.
+A node with four cores or more now checks a pile of runs beside the execution, in jobs of 4,096 entries. Six validators of four threads with AVX2, on one quick machine at 100,000 a second, had worst final waits of 0.71, 0.68 and 0.68 s, against 2.01, 0.70 and 0.70. The host robbed the run of 2.01. Those cores were far from their limit, so this shows that it does no harm, and little more. The next card day among 150 kept up with the rush, with a p99 of 2 to 3.4 s. But its machines had IFMA and its build had other changes, so it does not show what this step gains.
 
 ### What was not taken
 
