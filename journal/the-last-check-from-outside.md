@@ -67,5 +67,10 @@ Neither checks the targets of 0.5 s and 1.5 s, a coalition of liars, a validator
 | `95b72d27` | Soak: `halves` twice, with collectors and 3,000 more payments a second | Passed: 12 half-failures with no reset, and a rescue. Finality paused for 0.5 to 1.5 s, and once for 2.3 s in freezes with loss. |
 | `95b72d27` | Soak: `wayout`, `restores` | Passed: 53 restores of the anchor kept all 776 final blocks. |
 | `47fce01f` | Soak: `doctor` | The right rule caught 45 planted errors, and two had nothing to be planted in. One fell before protocol 8, so only other rules caught it. It is now planted later, and its own does. |
+| `475b8de3` | Audit, seed 940114 | Passed: 17 resets |
+| `475b8de3` | Audit, seed 940122 | **Failed one rule.** A follower that a reset seated said `cut_off` for 0.15 s while a quorum was up. |
+| `475b8de3` | Soak: `halves` | **Failed one rule.** Two streams went 7.1 s without a keep-alive, where 7 are allowed. The cores were starved, which is the likely cause, but that was not shown. |
+
+Neither failure lost a payment or paid one twice, and neither run was repeated. The first is an open bug. A seated follower's time to link counts from its lease's last renewal, which may be 5 s old, and the test of that shows the same symptom. Counting from the seat would let a follower that is truly cut off take payments for 1.5 s past its lease, so it was left. Two later mends, of offers around a large transaction and around a change of rules, came after these runs.
 
 The day's changes to sudden loads, failovers and deputies were also read. That found no way to a wrong answer, and two leads, which were not run. A proposer could make others drop their offers with a part that nobody had checked, which `623fb88e` has since mended. And a member that wakes from a freeze can take a rival's old request for a grant, which would cost one needless election.
