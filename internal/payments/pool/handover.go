@@ -141,28 +141,40 @@ func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 // Offers returns the payments for a proposer that has had all up to a mark, and the new mark.
 // The nearest to their senders' next nonces come first, since the rest may find no room.
 func (p *Pool) Offers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
-	return p.offersWithin(math.MaxUint64, after, way, most)
-}
-
-// FirstOffers is Offers, but only of the payments that wait for no other of their sender's.
-func (p *Pool) FirstOffers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
-	return p.offersWithin(0, after, way, most)
-}
-
-func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	chosen := p.offeredWithin(distance, after, way)
 	// A transaction that is larger than the room goes last. If it can't pay, it would otherwise keep all others from every turn.
-	isLarge := func(e *entry) bool { return e.Room() > most }
-	if slices.ContainsFunc(chosen, isLarge) {
-		large := slices.DeleteFunc(slices.Clone(chosen), func(e *entry) bool { return !isLarge(e) })
-		chosen = append(slices.DeleteFunc(chosen, isLarge), large...)
+	small, large := bySize(p.offeredWithin(math.MaxUint64, after, way), most)
+	return paymentsWithin(append(small, large...), most), p.counts.NewestOffer
+}
+
+// FirstOffers is Offers for a turn's spare room: only the payments that wait for no other of their sender's, and that fit.
+// A payroll's step would leave no room for its cancel.
+func (p *Pool) FirstOffers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	small, _ := bySize(p.offeredWithin(0, after, way), most)
+	return paymentsWithin(small, most), p.counts.NewestOffer
+}
+
+// bySize parts the entries that fit in some room from the others, and keeps the order of each. A cancel always fits.
+func bySize(entries []*entry, room int) (small, large []*entry) {
+	small = entries[:0]
+	for _, e := range entries {
+		if e.Room() > room && !isCancel(&e.Payment) {
+			large = append(large, e)
+		} else {
+			small = append(small, e)
+		}
 	}
-	for _, e := range chosen[:countWithin(chosen, most)] {
+	return small, large
+}
+
+func paymentsWithin(entries []*entry, room int) (payments []chain.Payment) {
+	for _, e := range entries[:countWithin(entries, room)] {
 		payments = append(payments, e.Payment)
 	}
-	return payments, p.counts.NewestOffer
+	return payments
 }
 
 func (p *Pool) offeredWithin(distance, after uint64, way Way) []*entry {

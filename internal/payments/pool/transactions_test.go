@@ -203,3 +203,12 @@ func TestATransactionLargerThanATurnsRoomKeepsNoOtherFromIt(t *testing.T) {
 	offers, _ := r.pool.Offers(0, ToProposers, 50)
 	expect(t, offers, small, large)
 }
+
+// A payroll's step would use the spare room up, and its cancel would then never reach that turn.
+func TestATransactionLargerThanATurnsSpareRoomTakesNoneOfIt(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	large, small := r.transaction(0, "large", 200), r.transaction(2, "small", 1)
+	r.submit(large, small)
+	offers, _ := r.pool.FirstOffers(0, ToProposers, 32)
+	expect(t, offers, small)
+}
