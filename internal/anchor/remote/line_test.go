@@ -46,7 +46,10 @@ func TestMembersWhoseLinesAreLateGetNoProbes(t *testing.T) {
 	for _, beat := range []time.Duration{BeatEvery + 200*time.Millisecond, 2 * time.Second} {
 		inBubble(t, func(t *testing.T) {
 			g, c := newToyGroup(sound, sound, sound)
-			if pollBesideLines(t, g, c, beat); len(g.probes) > 0 {
+			pollBesideLines(t, g, c, beat)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if len(g.probes) > 0 {
 				t.Errorf("lines that speak every %s brought the probes %v", beat, g.probes)
 			}
 		})
