@@ -73,4 +73,6 @@ Neither checks the targets of 0.5 s and 1.5 s, a coalition of liars, a validator
 
 Neither failure lost a payment or paid one twice, and neither run was repeated. The first is an open bug. A seated follower's time to link counts from its lease's last renewal, which may be 5 s old, and the test of that shows the same symptom. Counting from the seat would let a follower that is truly cut off take payments for 1.5 s past its lease, so it was left. Two later mends, of offers around a large transaction and around a change of rules, came after these runs.
 
+After the last change to the node, `c73538d2`, the audit ran with the seed 940131 and **failed one rule, twice.** A follower was frozen for about 10 s, and the call that was waiting as it woke got `ready` with the height from before the freeze. The next call, 0.25 s later, was right. So `6a62800e` did not end the whole kind. The cause was not found, and it is an open bug with no test of its own.
+
 The day's changes to sudden loads, failovers and deputies were also read. That found no way to a wrong answer, and two leads, which were not run. A proposer could make others drop their offers with a part that nobody had checked, which `623fb88e` has since mended. And a member that wakes from a freeze can take a rival's old request for a grant, which would cost one needless election.
