@@ -122,9 +122,9 @@ func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
 	}
 }
 
+// It runs alone, since under the race detector one more load would keep the others from getting ready in time.
 func TestARolledBackPaymentIsDroppedIfAnyNodeSaysSo(t *testing.T) {
 	slow.NeedsFaultsTag(t)
-	t.Parallel()
 	const holder = witnesses + 1
 	cluster := loadtest.Start(t, holder+1)
 	record := loadInParts(t, cluster)[0].Record
