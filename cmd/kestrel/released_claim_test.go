@@ -20,7 +20,7 @@ import (
 func TestTheLastReleaseWithdrawsOnceTheLedgerHasLastingRecords(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	cluster(t)
-	old, dir := lastrelease.Build(t), t.TempDir()
+	old, dir := lastrelease.BuildAt(t, lastrelease.BeforeTransactions), t.TempDir()
 	net := devnettest.Start(t, time.Minute)
 	released := func(want string, args ...string) {
 		t.Helper()

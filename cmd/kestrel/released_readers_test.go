@@ -26,7 +26,7 @@ import (
 func TestTheLastReleasesReadersCreditEveryTransferOnce(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	cluster(t)
-	old, dir := lastrelease.Build(t), t.TempDir()
+	old, dir := lastrelease.BuildAt(t, lastrelease.BeforeTransactions), t.TempDir()
 	runTool(t, "go", "build", "-C", filepath.Dir(old), "-trimpath", "-o", dir, "./examples/exchange")
 	net := devnettest.Start(t, 2*time.Second)
 	wallet := func(args ...string) (string, error) {

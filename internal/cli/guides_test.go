@@ -43,7 +43,7 @@ func TestThePayersPagesWorkAsWritten(t *testing.T) {
 			}
 			must.Pass(t, os.Symlink(devnettest.Command(t).Path, filepath.Join(dir, "kestrel")))
 			if strings.Contains(script, "kestrel-old") {
-				must.Pass(t, os.Symlink(lastrelease.Build(t), filepath.Join(dir, "kestrel-old")))
+				must.Pass(t, os.Symlink(lastrelease.BuildAt(t, lastrelease.BeforeTransactions), filepath.Join(dir, "kestrel-old")))
 			}
 			must.Pass(t, os.Symlink(devnettest.Start(t, time.Minute).Dir, filepath.Join(dir, "run")))
 			cmd := exec.CommandContext(t.Context(), "bash", "-e", "-c", script)

@@ -106,12 +106,12 @@ func TestGoAndTypeScriptFinishEachOthersPayrolls(t *testing.T) {
 
 // ofTheLastRelease returns a worker that runs that release's client.
 func (w worker) ofTheLastRelease() worker {
-	if exec.CommandContext(w.Context(), "git", "cat-file", "-e", lastrelease.Commit).Run() != nil {
+	if exec.CommandContext(w.Context(), "git", "cat-file", "-e", lastrelease.BeforeTransactions).Run() != nil {
 		w.Skip("this copy of the source has no history to build the last release from")
 	}
 	dir := w.TempDir()
 	const script = `git -C .. archive "$1" src test/page.ts test/vectors.ts | tar -x -C "$2"`
-	if out, err := exec.CommandContext(w.Context(), "sh", "-c", script, "sh", lastrelease.Commit, dir).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(w.Context(), "sh", "-c", script, "sh", lastrelease.BeforeTransactions, dir).CombinedOutput(); err != nil {
 		w.Fatalf("%v\n%s", err, out)
 	}
 	must.Pass(w, os.Symlink(must.Get(filepath.Abs("../node_modules")), filepath.Join(dir, "node_modules")))

@@ -59,7 +59,7 @@ const (
 	// Closings end a chain whose money has stood still, and let the anchor pay out its escrow. Forced withdrawals come with them.
 	Closings Protocol = 8
 
-	newest Protocol = 8
+	newest Protocol = 9
 )
 
 // ahead lets the linker make a stand-in for the next release, to rehearse an upgrade with.

@@ -8,7 +8,10 @@ import (
 )
 
 // Commit is that of the last release.
-const Commit = "3a79a525"
+const Commit = "1d6938b0"
+
+// BeforeTransactions is that of the last release whose wallets kept books, and paid by plain payments.
+const BeforeTransactions = "3a79a525"
 
 // Build returns the path of that release's kestrel. It skips the test in a copy of the source that has no history.
 func Build(t *testing.T) string {
@@ -16,8 +19,8 @@ func Build(t *testing.T) string {
 	return BuildAt(t, Commit)
 }
 
-// Formats has the commit of each release, from format 1 on.
-var Formats = []string{"a82e196", "d42cbc8", "bc27dc4", "10d83d2", "babb51e", Commit}
+// Formats has the commit of each release whose wallets must migrate, from format 1 on.
+var Formats = []string{"a82e196", "d42cbc8", "bc27dc4", "10d83d2", "babb51e", BeforeTransactions}
 
 // BuildAt is Build for any of those.
 func BuildAt(t *testing.T, commit string) string {
