@@ -18,6 +18,7 @@ import {
   voteHash,
 } from "./hashes.js";
 import { signed } from "./key.js";
+import { kindOf, namesOrder } from "./kinds.js";
 import { byAccount, byRival, byTable, reasons } from "./reasons.js";
 import {
   type BalanceProof,
@@ -99,6 +100,11 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
   const second = batch.time / 1000n;
   const oneFact = "the proof must have just one of an inclusion, an account and orders";
   ensure([inclusion, account, orders].filter(Boolean).length === 1, oneFact);
+  // Such entries share their sender and nonce with others, and no account counts them.
+  ensure(
+    (inclusion && !inclusion.rival) || kindOf(payment) === "nonce" || namesOrder(payment),
+    "only its own place in a batch says anything of an entry that no sender signs",
+  );
   if (account) return { status: "dropped", reason: byAccount(payment, verifyAccount(account, batch, payment.from), second) };
   if (orders) return { status: "dropped", reason: byTable(payment, new View(orders, batch, payment.from)) };
   ensure(inclusion, oneFact);

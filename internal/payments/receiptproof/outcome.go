@@ -11,6 +11,9 @@ func (c Checker) outcome(p *Proof, id chain.Hash) (receipt chain.Receipt, err er
 	batch, in := &p.Batches[0], p.Inclusion
 	receipt = chain.Receipt{ID: id, Status: chain.StatusDropped}
 	switch {
+	case (in == nil || in.Rival != nil) && p.Payment.Kind() > chain.KindStop:
+		// Such entries share their sender and nonce with others, and no account counts them.
+		err = errors.New("only its own place in a batch says anything of an entry that no sender signs")
 	case in == nil && p.Account != nil && p.Orders == nil:
 		receipt.Reason, err = unusedNonce(&p.Payment, batch, p.Account)
 	case in == nil && p.Account == nil && p.Orders != nil:

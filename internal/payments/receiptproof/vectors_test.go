@@ -178,16 +178,21 @@ func (s *story) view(name string, table chain.OrderProof, finds ...findVector) {
 	s.Views = append(s.Views, viewVector{name, proof, finds})
 }
 
-func (s *story) receipt(name, want string, proof receiptproof.Proof) {
+// verdict anchors the proof's batch first.
+func (s *story) verdict(proof *receiptproof.Proof) string {
 	proof.Anchored = s.anchored(&proof.Batches[0])
-	id, got := proof.Payment.ID(s.ChainID), refused
-	if verdict, err := s.checker.Verify(&proof, id, nil); err == nil {
-		got = string(verdict.Receipt.Status) + "/" + string(verdict.Receipt.Reason)
+	verdict, err := s.checker.Verify(proof, proof.Payment.ID(s.ChainID), nil)
+	if err != nil {
+		return refused
 	}
-	if got != want {
+	return string(verdict.Receipt.Status) + "/" + string(verdict.Receipt.Reason)
+}
+
+func (s *story) receipt(name, want string, proof receiptproof.Proof) {
+	if got := s.verdict(&proof); got != want {
 		s.Errorf("%s: got %s, want %s", name, got, want)
 	}
-	s.Receipts = append(s.Receipts, receiptVector{name, id, proof, want})
+	s.Receipts = append(s.Receipts, receiptVector{name, proof.Payment.ID(s.ChainID), proof, want})
 }
 
 // byInclusion speaks of p by the place of a payment that has entered.
@@ -311,6 +316,7 @@ func TestTheSharedVectors(t *testing.T) {
 	s := newStory(t)
 	s.tellOfSigning()
 	s.tellOfOutcomes()
+	s.tellOfSplices()
 	made := append(must.Get(json.MarshalIndent(s.vectors, "", "\t")), '\n')
 	if *update {
 		must.Pass(t, os.WriteFile(vectorsPath, made, 0o644))
