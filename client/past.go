@@ -128,7 +128,7 @@ func (r pastReading) pages(ctx context.Context, list string, take func(*pastPage
 }
 
 func (r pastReading) payments(ctx context.Context) error {
-	return r.pages(ctx, "payments?sent=true&", func(page *pastPage) error {
+	return r.pages(ctx, sentList, func(page *pastPage) error {
 		rows := slices.DeleteFunc(page.Payments, func(row api.AccountPayment) bool {
 			kind := row.Payment.Kind()
 			return kind != chain.KindNonce && !kind.NamesOrder() || !r.lacks(row.Payment.ID(r.client.ChainID()))
@@ -218,22 +218,4 @@ func (r pastReading) tableView(ctx context.Context, keys chain.OrderRange, since
 		err = errors.New("its table is behind its own proof of the account")
 	}
 	return view, err
-}
-
-// LatestSent returns one node's word of the newest payments from an account, up to so many. It proves nothing, so use it only to warn.
-func (c *Client) LatestSent(ctx context.Context, payer chain.Key, most int) ([]api.AccountPayment, error) {
-	return nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (sent []api.AccountPayment, _ error) {
-		page := api.AccountHistory{More: true}
-		for asked := 0; page.More && asked < most; asked += api.MaxPayments {
-			list := fmt.Sprintf("%s/v1/accounts/%s/payments?sent=true&order=newest&limit=%d&cursor=%s", turn.Node, payer, api.MaxPayments, url.QueryEscape(page.Next))
-			page = api.AccountHistory{}
-			answered := turn.Await(nodes.Proof)
-			if err := c.nodes.Call(ctx, list, 0, nil, &page); err != nil && !nodes.Lacks(err) {
-				return nil, err
-			}
-			answered()
-			sent = slices.Concat(sent, page.Reverted, page.Payments)
-		}
-		return sent, nil
-	})
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+
+	"harbor.example/kestrel/tx"
 )
 
 // PayPayroll pays each row once, and waits until all are final. It signs nothing if the payroll's Preview has an error.
@@ -30,10 +32,12 @@ func (w *Wallet) PayPayroll(ctx context.Context, p Payroll) (PayrollOutcome, err
 	if errors.Is(err, ErrKeyReused) || errors.Is(err, ErrOld) {
 		return PayrollOutcome{Name: s.id}, err
 	}
-	return s.outcomeOf(outcome), err
+	whole, untold := w.withCorrections(ctx, &p, s, outcome, false)
+	return whole, errors.Join(err, untold)
 }
 
-// CancelPayroll ends the payroll with a name, whatever its rows, and frees what it has reserved. It waits until that is final.
+// CancelPayroll ends the payroll with a name and all its corrections, whatever their rows, and frees what they have reserved.
+// It waits until that is final, and nothing can correct the payroll afterwards.
 // The outcome's State is Cancelled, or Paid if the cancel came too late. Give the rows too, to learn which of them have paid.
 func (w *Wallet) CancelPayroll(ctx context.Context, p Payroll) (PayrollOutcome, error) {
 	s, err := w.sheetOf(&p)
@@ -44,5 +48,8 @@ func (w *Wallet) CancelPayroll(ctx context.Context, p Payroll) (PayrollOutcome, 
 	if err != nil {
 		return PayrollOutcome{Name: s.id, State: outcome.State}, err
 	}
-	return s.outcomeOf(outcome), nil
+	return w.withCorrections(ctx, &p, s, outcome, true)
 }
+
+// Record returns a lasting order's. That of a payroll which is Open or Cancelled says which of its steps have paid.
+func (o Outcome) Record() tx.Order { return o.record }

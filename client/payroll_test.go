@@ -231,14 +231,19 @@ func TestTheRestOfACorrectedPayrollPaysOnce(t *testing.T) {
 		}
 		w.hasPaidRows(p.corrected().Rows)
 	})
-	tell(t, "though it is corrected again, under either name", func(w *world) {
+	tell(t, "though it is corrected again", func(w *world) {
 		w.begins(p, 1)
 		w.begins(rest(w, p.corrected(), "wages/rest", 2500), 1)
 		again := p.corrected().corrected()
-		rest(w, again, "wages/rest/rest", 1500)
+		refuses(w, again, ErrCorrected)
 		again.Name = "wages/rest"
 		w.runs(w.device(), rest(w, again, "wages/rest/rest", 1500), nil)
+		refuses(w, p.corrected(), ErrCorrected)
 		w.hasPaidRows(again.Rows)
+		o := w.runs(w.device(), p, ErrCancelled)
+		if !slices.Equal(paidRows(p, o), p.Rows[1:]) || !slices.Equal(o.Corrections, []string{"wages/rest", "wages/rest/rest"}) || o.Correcting {
+			w.Errorf("the first sheet is told of %d rows, the corrections %q, and %t", len(paidRows(p, o)), o.Corrections, o.Correcting)
+		}
 	})
 	tell(t, "for a row that is added to one that has paid, beside its twin", func(w *world) {
 		w.runs(w.device(), payrollOf("wages", 1, 2), nil)
@@ -246,9 +251,45 @@ func TestTheRestOfACorrectedPayrollPaysOnce(t *testing.T) {
 		w.runs(w.device(), rest(w, payrollOf("wages", 1, 2, 2, 3), "wages/rest", 2), nil)
 		w.hasPaid(1, 2, 2, 3, 3)
 	})
-	tell(t, "and a sheet that has not changed is its own", func(w *world) {
+	tell(t, "though the sheet has not changed", func(w *world) {
 		w.begins(p, 1)
-		w.runs(w.device(), rest(w, p, "wages", 3500), nil)
+		unpaid := rest(w, p, "wages/rest", 2500)
+		if !w.runs(w.device(), p, ErrCancelled).Correcting {
+			w.Error("the first sheet is not told that its rows may still pay")
+		}
+		w.runs(w.device(), unpaid, nil)
+		w.hasPaidRows(p.Rows)
+	})
+	for _, name := range []string{"wages", "wages/rest"} {
+		tell(t, "and never after a cancel of "+name, func(w *world) {
+			w.runs(w.device(), payrollOf("wages", 1), nil)
+			w.begins(rest(w, payrollOf("wages", 1, 5), "wages/rest", 1), 0)
+			must.Get(w.device().CancelPayroll(w.soon(), Payroll{Name: name}))
+			w.runs(w.device(), rest(w, payrollOf("wages", 1, 5), "wages/rest", 1), ErrCancelled)
+			refuses(w, payrollOf("wages/rest", 1, 5), ErrNoOrder)
+			w.hasPaid(1)
+		})
+	}
+	tell(t, "and no further after a cancel of the payroll that it corrects", func(w *world) {
+		w.begins(p, 1)
+		w.begins(rest(w, p.corrected(), "wages/rest", 2500), 1)
+		o := must.Get(w.device().CancelPayroll(w.soon(), p))
+		if len(paidRows(p, o)) != 2000 || o.Correcting || must.Get(w.account().Reserved()) != 0 {
+			w.Errorf("%d rows are called paid, and correcting is %t", len(paidRows(p, o)), o.Correcting)
+		}
+		w.runs(w.device(), rest(w, Payroll{Name: "wages/rest", Rows: p.Rows}, "wages/rest/rest", 1500), ErrCancelled)
+		w.hasPaidRows(paidRows(p, o))
+	})
+	tell(t, "and not at all once a later sheet has left no row", func(w *world) {
+		w.runs(w.device(), payrollOf("wages", 1), nil)
+		w.begins(rest(w, payrollOf("wages", 1, 5), "wages/rest", 1), 0)
+		rest(w, payrollOf("wages", 1), "wages/rest", 0)
+		w.hasPaid(1)
+	})
+	tell(t, "and a sheet that lacks what a correction has paid is refused", func(w *world) {
+		w.runs(w.device(), payrollOf("wages", 1), nil)
+		w.runs(w.device(), rest(w, payrollOf("wages", 1, 5), "wages/rest", 1), nil)
+		refuses(w, payrollOf("wages", 1), ErrCorrected)
 	})
 	tell(t, "but not if a paid row has changed", func(w *world) {
 		w.runs(w.device(), p, nil)

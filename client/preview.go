@@ -69,7 +69,11 @@ func (w *Wallet) Preview(ctx context.Context, p Payroll) (*Preview, error) {
 }
 
 func (w *Wallet) preview(ctx context.Context, payroll *Payroll, s *sheet, found finding) (*Preview, error) {
-	p := &Preview{PayrollOutcome: s.outcomeOf(found.Outcome), Balance: found.seen.Account.Balance, Duplicates: s.duplicates, payDuplicates: payroll.PayDuplicates}
+	outcome, err := w.withCorrections(ctx, payroll, s, found.Outcome, false)
+	if err != nil {
+		return nil, err
+	}
+	p := &Preview{PayrollOutcome: outcome, Balance: found.seen.Account.Balance, Duplicates: s.duplicates, payDuplicates: payroll.PayDuplicates}
 	var unpaid []tx.Transfer
 	for i, row := range payroll.Rows {
 		if p.Total += row.Amount; !p.Paid[i] {

@@ -121,10 +121,10 @@ func TestAStatementShowsWhatTransactionsCostAndHold(t *testing.T) {
 		}, "a")
 		s := must.Get(w.client().Statement(w.soon(), payer.Public(), 0, math.MaxInt64))
 		var got [][4]uint64
-		for _, l := range append(s.Lines[:4:4], s.Lines[len(s.Lines)-1]) {
+		for _, l := range append(s.Lines[:4:4], s.Lines[len(s.Lines)-2:]...) {
 			got = append(got, [4]uint64{l.Sent, l.Fee, l.Held, l.Freed})
 		}
-		if want := [][4]uint64{{7, 1}, {0, 1}, {5, 1000, 5}, {5}, {0, 1, 0, 5}}; !slices.Equal(got, want) || len(s.Lines) != 1003 || s.Opening != historytest.Balance {
+		if want := [][4]uint64{{7, 1}, {0, 1}, {5, 1000, 5}, {5}, {0, 1, 0, 5}, {0, 1}}; !slices.Equal(got, want) || len(s.Lines) != 1004 || s.Opening != historytest.Balance {
 			w.Errorf("it opens at %d, and has %d lines such as %v", s.Opening, len(s.Lines), got)
 		}
 		w.set(func(f *faults) { f.down = true }, "b")

@@ -4,56 +4,172 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/tx"
 )
+
+// A payroll's line is NAME, NAME/rest, NAME/rest/rest and so on. Two rules keep a row from paying once it has been taken out:
+//
+//   - A correction of X pays only under X/rest, and only if X has begun. No call chooses its name by what the ledger has.
+//   - A cancel ends every name that has begun, and the first that has not. No correction can then follow.
 
 // The reasons why Rest refuses.
 var (
 	ErrNoOrder        = errors.New("no row of a payroll with that name has paid")
 	ErrPayrollChanged = errors.New("the sheet has lost or changed a row that has paid")
+	// ErrCorrected means that another sheet has corrected the payroll. The error names the payroll to correct in its place.
+	ErrCorrected = errors.New("the payroll has been corrected")
 )
 
-const restSuffix = "/rest"
+// RestSuffix makes the name of a payroll's correction.
+const RestSuffix = "/rest"
 
-// Rest corrects a payroll. It takes the whole sheet as it should have been, cancels what has begun under that name, and returns
-// the rows that have not paid as the payroll NAME/rest, for the caller to pay. There may be none.
-// It is safe to repeat, also with a sheet that is corrected again, whose rest is NAME/rest/rest.
-//
-// It refuses a NAME under which no step has paid, since a slip in it would pay the whole sheet again. Cancel such a payroll, and choose a new name.
-func (w *Wallet) Rest(ctx context.Context, p Payroll) (Payroll, error) {
-	for p.Name = PlainID(p.Name); strings.HasSuffix(p.Name, restSuffix); {
-		p.Name = PlainID(strings.TrimSuffix(p.Name, restSuffix))
+// LineTo returns a payroll's name, after those of the payrolls that it corrects.
+func LineTo(name string) []string {
+	name = PlainID(name)
+	if corrected, corrects := strings.CutSuffix(name, RestSuffix); corrects && corrected != "" && corrected == PlainID(corrected) {
+		return append(LineTo(corrected), name)
 	}
-	for first := p.Name; ; p.Name += restSuffix {
+	return []string{name}
+}
+
+// A Part is what the ledger has under one name of a payroll's line.
+type Part struct {
+	Name string
+	// State is Dropped if an earlier release's order has taken the name.
+	State State
+
+	order  *subject
+	record tx.Order
+}
+
+// HasBegun reports whether some row has paid under the name.
+func (p Part) HasBegun() bool { return hasBegun(p.record) }
+
+func hasBegun(record tx.Order) bool { return record.State != tx.Old && record.Terms != tx.Terms{} }
+
+// Line proves the parts of a line from one name on. The last is the first that is Unpaid, unless its name would be too long.
+func (w *Wallet) Line(ctx context.Context, name string) ([]Part, error) {
+	if _, err := lasting(w.base, name); err != nil {
+		return nil, err
+	}
+	return w.walk(ctx, PlainID(name), false, false)
+}
+
+// walk is Line. If it ends the line, it cancels each part that is open, and an unused name that follows one which has begun.
+func (w *Wallet) walk(ctx context.Context, name string, ends, followsBegun bool) (line []Part, _ error) {
+	for ; len(name) <= maxIDBytes; name += RestSuffix {
+		order, err := lasting(w.base, name)
+		if err != nil {
+			return line, err
+		}
+		view, err := w.client.Records(ctx, w.Address(), order.envelope.Key())
+		if err != nil {
+			return line, err
+		}
+		record, _ := view.Order(order.envelope.Key()) // Records has checked that it is covered
+		if ends && (record.State == tx.Open || record.State == tx.Unknown && followsBegun) {
+			ended, err := w.cancel(ctx, order)
+			if err != nil {
+				return line, fmt.Errorf("cancel the correction %q: %w", name, err)
+			}
+			record = ended.record
+		}
+		state := map[tx.State]State{tx.Unknown: Unpaid, tx.Open: Open, tx.Done: Paid, tx.Cancelled: Cancelled, tx.Old: Dropped}[record.State]
+		if line, followsBegun = append(line, Part{name, state, order, record}), hasBegun(record); state == Unpaid {
+			break
+		}
+	}
+	return line, nil
+}
+
+// withCorrections adds what has become of a cancelled payroll's rows under later names. It first ends those, if it is told to.
+func (w *Wallet) withCorrections(ctx context.Context, p *Payroll, s *sheet, o Outcome, ends bool) (PayrollOutcome, error) {
+	whole, last := s.outcomeOf(o), o.record
+	if !ends && (o.State != Cancelled || !hasBegun(last)) {
+		return whole, nil
+	}
+	later, err := w.walk(ctx, s.id+RestSuffix, ends, hasBegun(last))
+	for _, part := range later {
+		// A correction first cancels the payroll before it, unless that has paid in full.
+		whole.Correcting = whole.Correcting || part.State == Open || part.State == Unpaid && last.State == tx.Cancelled && hasBegun(last)
+		if last = part.record; !part.HasBegun() {
+			continue
+		}
+		if whole.Corrections = append(whole.Corrections, part.Name); err == nil && slices.Contains(whole.Paid, false) {
+			var paid map[tx.Transfer]int
+			paid, err = w.client.PaidRows(ctx, part)
+			for i, row := range p.Rows {
+				if !whole.Paid[i] && paid[row] > 0 {
+					whole.Paid[i], paid[row] = true, paid[row]-1
+				}
+			}
+		}
+	}
+	whole.Correcting = whole.Correcting || err != nil
+	return whole, err
+}
+
+// Rest corrects the payroll NAME. It takes the whole sheet as it should have been, cancels what is left of NAME, and returns
+// the rows that have not paid as the payroll NAME/rest, for the caller to pay. If there are none, it cancels that name too.
+// It is safe to repeat. To correct a correction, give it the whole sheet again, and the name NAME/rest.
+//
+// It refuses a NAME under which no row has paid, since a slip in it would pay the whole sheet again. Cancel such a payroll, and choose a new name.
+func (w *Wallet) Rest(ctx context.Context, p Payroll) (Payroll, error) {
+	names := LineTo(p.Name)
+	for i, name := range names {
+		if err := w.checkCorrectable(ctx, Payroll{Name: name, Placed: p.Placed}, i == 0 || i == len(names)-1); err != nil {
+			return Payroll{}, err
+		}
+	}
+	corrected := names[len(names)-1]
+	if err := checkID(corrected + RestSuffix); err != nil {
+		return Payroll{}, err
+	}
+	for _, p.Name = range names {
 		s, err := w.sheetOf(&p)
 		if err != nil {
 			return Payroll{}, err
-		}
-		found, err := w.client.show(ctx, s.name())
-		switch {
-		case err != nil:
-			return Payroll{}, err
-		case found.seen.oldSeries || found.record.State == tx.Old:
-			return Payroll{}, fmt.Errorf("%w: %q", ErrOld, p.Name)
-		case p.Name == first && found.record.Terms == tx.Terms{}:
-			return Payroll{}, fmt.Errorf("%w: %q", ErrNoOrder, first)
-		case found.State == Unpaid, found.State != Cancelled && found.record.Terms == s.terms:
-			return p, nil
-		}
-		if p.Rows, err = w.endAndSubtract(ctx, s, p.Rows); err != nil {
+		} else if p.Rows, err = w.endAndSubtract(ctx, s, p.Rows); err != nil {
 			return Payroll{}, err
 		}
 	}
+	p.Name += RestSuffix
+	rest, err := w.sheetOf(&p)
+	if err != nil {
+		return Payroll{}, err
+	}
+	later, err := w.walk(ctx, p.Name, false, false)
+	if err == nil && len(p.Rows) == 0 && len(later) == 1 { // another sheet may be on its way under that name
+		later, err = w.walk(ctx, p.Name, true, true)
+	}
+	if err != nil {
+		return Payroll{}, err
+	}
+	for i, part := range slices.Backward(later) {
+		if part.HasBegun() && (i > 0 || part.record.Terms != rest.terms) {
+			return Payroll{}, fmt.Errorf("%w by another sheet, which has paid rows as %q; to correct it again, give that name", ErrCorrected, part.Name)
+		}
+	}
+	return p, nil
+}
+
+func (w *Wallet) checkCorrectable(ctx context.Context, p Payroll, mustHaveBegun bool) error {
+	s, err := w.sheetOf(&p)
+	if err != nil {
+		return err
+	}
+	switch found, err := w.client.show(ctx, s.name()); {
+	case err != nil:
+		return err
+	case found.seen.oldSeries || found.record.State == tx.Old:
+		return fmt.Errorf("%w: %q", ErrOld, p.Name)
+	case mustHaveBegun && !hasBegun(found.record):
+		return fmt.Errorf("%w: %q", ErrNoOrder, p.Name)
+	}
+	return nil
 }
 
 // endAndSubtract cancels a payroll, and takes the rows that it has paid out of others.
@@ -73,100 +189,4 @@ func (w *Wallet) endAndSubtract(ctx context.Context, s *sheet, rows []tx.Transfe
 		}
 	}
 	return rest, nil
-}
-
-// PaidRows proves a payroll's state, and counts the rows that it has paid. It signs nothing.
-// It heeds no plain payment, so a name that an old order has taken is Cancelled, with no rows.
-func (c *Client) PaidRows(ctx context.Context, payer chain.Key, name string) (State, map[tx.Transfer]int, error) {
-	order, err := lasting(tx.Envelope{Chain: c.ChainID(), Payer: tx.Authority{Account: payer}}, name)
-	if err != nil {
-		return "", nil, err
-	}
-	view, err := c.Records(ctx, payer, order.envelope.Key())
-	if err != nil {
-		return "", nil, err
-	}
-	record, _ := view.Order(order.envelope.Key()) // Records has checked that it is covered
-	paid, err := c.paidRows(ctx, order, record)
-	return map[tx.State]State{tx.Unknown: Unpaid, tx.Open: Open, tx.Done: Paid, tx.Cancelled: Cancelled, tx.Old: Cancelled}[record.State], paid, err
-}
-
-func (c *Client) paidRows(ctx context.Context, order *subject, record tx.Order) (map[tx.Transfer]int, error) {
-	steps := &paidSteps{client: c, order: &order.envelope, record: record, found: map[int][]tx.Transfer{}}
-	if record.Terms == order.terms {
-		for number, step := range order.steps {
-			steps.add(number, len(order.steps), step.Transfers)
-		}
-	}
-	if _, err := nodes.Persist(ctx, c.nodes, steps.search); err != nil {
-		return nil, err
-	}
-	paid := map[tx.Transfer]int{}
-	for _, transfers := range steps.found {
-		for _, row := range transfers {
-			paid[row]++
-		}
-	}
-	return paid, nil
-}
-
-// paidSteps gathers what a payroll has paid. The record's terms commit to every step, so no node is believed.
-type paidSteps struct {
-	client *Client
-	order  *tx.Envelope
-	record tx.Order
-
-	mu    sync.Mutex
-	found map[int][]tx.Transfer
-	// of is how many steps the payroll has, once one is found.
-	of int
-}
-
-func (p *paidSteps) add(number, of int, transfers []tx.Transfer) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.record.State == tx.Done || p.record.Steps.Has(number) {
-		p.found[number], p.of = transfers, of
-	}
-}
-
-func (p *paidSteps) areWhole() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.record.State == tx.Done {
-		return p.of > 0 && len(p.found) == p.of
-	}
-	return len(p.found) == p.record.Steps.Len()
-}
-
-// search reads one node's list of the payer's transactions, from the newest.
-func (p *paidSteps) search(ctx context.Context, turn *nodes.Turn) (whole bool, err error) {
-	for page := (api.Postings{More: true}); !p.areWhole(); {
-		if !page.More {
-			return false, nodes.Pruned{Cause: fmt.Errorf("can't tell which rows have paid: %w", ErrNeedsArchive)}
-		}
-		list := fmt.Sprintf("%s/v1/accounts/%s/postings?order=newest&limit=%d&cursor=%s", turn.Node, p.order.Payer.Account, nodes.CallsAtOnce, url.QueryEscape(page.Next))
-		page = api.Postings{}
-		if err := p.client.nodes.Call(ctx, list, 0, nil, &page); err != nil && !nodes.Lacks(err) {
-			return false, nodes.Plain(err)
-		}
-		var fetching errgroup.Group
-		for _, row := range page.Postings[:min(len(page.Postings), nodes.CallsAtOnce)] {
-			fetching.Go(func() error { return p.fetch(ctx, turn.Node, row.Posting.Transaction) })
-		}
-		if err := fetching.Wait(); err != nil && !p.areWhole() {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-func (p *paidSteps) fetch(ctx context.Context, node string, id chain.Hash) error {
-	t, err := p.client.transactionAt(ctx, node, id)
-	if err == nil && t.Envelope().Terms() == p.record.Terms {
-		p.add(t.Step(), t.Envelope().Steps, t.Transfers())
-	} else if !nodes.Lacks(err) {
-		return nodes.Plain(err)
-	}
-	return nil
 }

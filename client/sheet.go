@@ -37,9 +37,19 @@ type PayrollOutcome struct {
 	Paid []bool `json:"paid,omitempty"`
 	// Steps counts those that have paid, with up to 1,000 rows each. It is 0 if the payroll is Paid and the caller gave other rows.
 	Steps int `json:"steps"`
+	// Corrections names the payrolls that have corrected it, and have paid rows. Paid counts theirs too, but State and Steps don't.
+	// It is set for a payroll that is Cancelled, and by a cancel.
+	Corrections []string `json:"corrections,omitempty"`
+	// Correcting says that a correction is open or may be on its way, so that a row which has not paid still may.
+	Correcting bool `json:"correcting,omitempty"`
 	// Earlier says that this call has signed nothing.
 	Earlier bool `json:"earlier,omitempty"`
+
+	order Outcome
 }
+
+// Order returns the payroll's outcome as that of any lasting order.
+func (p PayrollOutcome) Order() Outcome { return p.order }
 
 // A sheet is a payroll as the ledger knows it.
 type sheet struct {
@@ -91,7 +101,7 @@ func (s *subject) addSeries(given string, placed uint64) {
 func (s *sheet) name() *subject { return &subject{id: s.id, envelope: s.envelope, series: s.series} }
 
 func (s *sheet) outcomeOf(o Outcome) PayrollOutcome {
-	p := PayrollOutcome{Name: s.id, State: o.State, Steps: o.record.Steps.Len(), Earlier: o.Earlier}
+	p := PayrollOutcome{Name: s.id, State: o.State, Steps: o.record.Steps.Len(), Earlier: o.Earlier, order: o}
 	if o.record.Terms != (tx.Terms{}) && o.record.Terms != s.terms {
 		return p
 	}

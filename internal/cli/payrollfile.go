@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"regexp"
 	"slices"
@@ -32,6 +34,8 @@ type payrollFile struct {
 	skipped, unclear []sheet.Note
 	// unchecked has the first line of each payee that is written with no checksum.
 	unchecked map[chain.Key]int
+	// settled has, by their lines, the rows that had paid before a correction.
+	settled map[int]tx.Transfer
 }
 
 // readPayroll returns a file's rows, or else all that is wrong with it.
@@ -41,14 +45,18 @@ func readPayroll(path string) (*payrollFile, error) {
 		return nil, err
 	}
 	if isReport(table) {
-		return nil, fmt.Errorf(`nothing was sent, since %s is the wallet's report of a payroll; to pay the rest, run the sheet itself again, under the name in the column "payroll"`, path)
+		return nil, fmt.Errorf(`nothing was sent, since %s is the wallet's report of a payroll; to pay the rest, repeat the command that wrote it`, path)
 	} else if len(table.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
 	f := &payrollFile{unchecked: map[chain.Key]int{}}
-	var rows []sheet.Row
+	var rows, totals []sheet.Row
 	var failures []error
 	for row, err := range table.Rows() {
+		if row.IsTotal {
+			totals = append(totals, row)
+			continue
+		}
 		rows, f.lines, failures = append(rows, row), append(f.lines, row.Line), append(failures, err)
 		if len(rows) > client.MaxPayroll {
 			return nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
@@ -68,8 +76,31 @@ func readPayroll(path string) (*payrollFile, error) {
 	} else if len(f.rows) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
-	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.totals(rows), f.lostReferences(table), otherPayees(table))
+	f.skipped = table.Skipped
+	amounts, err := f.checkTotals(totals, table.AmountDoubts())
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, since in %s %w", path, err)
+	}
+	f.unclear = slices.Concat(table.LayoutDoubts(), amounts, f.totals(rows), f.lostReferences(table), otherPayees(table))
 	return f, nil
+}
+
+// checkTotals compares the totals that the sheet states with its rows, and returns the doubts about amounts that they leave.
+func (f *payrollFile) checkTotals(totals []sheet.Row, doubts []sheet.Note) ([]sheet.Note, error) {
+	sum := new(big.Int)
+	for i := 0; i < len(f.rows) && totals != nil; i++ {
+		sum.Add(sum, new(big.Int).SetUint64(f.rows[i].Amount))
+	}
+	for _, total := range totals {
+		if stated, err := sheet.Number(total.Cells[1]); err != nil || !sum.IsUint64() || stated != sum.Uint64() {
+			return nil, fmt.Errorf("line %d gives a total of %.40q, but the rows add up to %s", total.Line, total.Cells[1], sheet.Grouped(sum.String()))
+		}
+		f.skipped = append(f.skipped, sheet.Note{Line: total.Line, Text: "the total of the rows"})
+		if !slices.ContainsFunc(doubts, func(doubt sheet.Note) bool { return doubt.Line == total.Line }) {
+			doubts = nil
+		}
+	}
+	return doubts, nil
 }
 
 // parse fills in the transfer or the failure of each row that has not failed yet, and returns the payees.
@@ -166,6 +197,9 @@ func (f *payrollFile) leaveOut(rows []int, why string) {
 }
 
 func parseRow(cells []string, row *tx.Transfer) (err error) {
+	if cells[0] == "" {
+		return errors.New("to: the cell is empty; give the row its payee, or remove it")
+	}
 	row.To, err = keys.ReadAddress(cells[0])
 	if err != nil {
 		return fmt.Errorf("to: %.20q: %w", cells[0], err)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,9 +60,28 @@ func TestARowThatMayBeATotalIsDoubted(t *testing.T) {
 	}
 }
 
+func TestAStatedTotalIsCheckedAndSettlesAmounts(t *testing.T) {
+	for text, want := range map[string]string{
+		"team,to,amount\na,@,1250\nb,@,980\nTotal,,2230\n":       "",
+		"to,amount\n@,1250\n@,980\nTotal,2230\n":                 "",
+		"to,amount,reference\n@,250,101\n@,5,200\nTotal,255,\n":  "",
+		"to,amount,reference\n@,250,101\n@,5,200\nTotal,5450,\n": `line 4 gives a total of "5450", but the rows add up to 255`,
+		"to,amount,reference\n@,5,200\nTotal,5,200\n":            "may be 5,200",
+		"to,amount\n,HBR\n@,5\n":                                 "line 2: to: the cell is empty",
+	} {
+		file, err := readSheet(t, text)
+		if err == nil && len(file.unclear) > 0 {
+			err = errors.New(file.unclear[0].Text)
+		}
+		if (err == nil) != (want == "") || (err != nil && !strings.Contains(err.Error(), want)) || (err == nil && len(file.rows) != 2) {
+			t.Errorf("%q gave %v; want %q", text, err, want)
+		}
+	}
+}
+
 func TestAReportOfOutcomesIsNoPayroll(t *testing.T) {
 	var report strings.Builder
-	must.Pass(t, must.Get(readSheet(t, "to,amount\n@,5\n")).writeReport(&report, []bool{false}, client.PayrollOutcome{Name: "january", Paid: []bool{false}}))
+	must.Pass(t, must.Get(readSheet(t, "to,amount\n@,5\n")).writeReport(&report, "january", []bool{false}, client.PayrollOutcome{Name: "january", Paid: []bool{false}}))
 	for _, text := range []string{report.String(), "line,to,amount,reference,status,reason,nonce,id,payroll,paid,order\n2,@,5,0,open,,,,january,,\n"} {
 		if _, err := readSheet(t, text); err == nil || !strings.Contains(err.Error(), "report") {
 			t.Errorf("reading %q gave %v", text, err)

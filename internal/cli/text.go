@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -27,7 +28,9 @@ func (n number) String() string { return sheet.Grouped(strconv.FormatUint(uint64
 // A table prints rows in aligned columns when it is flushed.
 type table struct{ *tabwriter.Writer }
 
-func newTable() table { return table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)} }
+func newTable() table { return tableTo(os.Stdout) }
+
+func tableTo(out io.Writer) table { return table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)} }
 
 func (t table) add(cells ...any) {
 	texts := make([]string, len(cells))

@@ -1,18 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/client"
 )
 
 type walletCancelCommand struct {
 	Orders   []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name     string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
+	Name     string   `help:"Cancel the rows of this payroll and its corrections that have not paid, with any orders that are given too."`
 	Placed   *moment  `placeholder:"TIME" help:"The date that they were given with --placed, if that was on another device."`
 	Proposal string   `type:"path" placeholder:"FILE" help:"Cancel the order of this proposal, whoever has signed it."`
 	signerFlags
@@ -22,8 +24,7 @@ type walletCancelCommand struct {
 type cancel struct {
 	*note
 	isPayroll bool
-	state     client.State
-	paidRows  int
+	shown     shownOrder
 	err       error
 }
 
@@ -33,8 +34,8 @@ type cancelTally struct {
 	Paid      int                     `json:"paid"`
 	Open      int                     `json:"open"`
 	Orders    map[string]client.State `json:"orders"`
-	// PaidRows adds up those of each shownOrder.
-	PaidRows int `json:"paid_rows,omitempty"`
+	// shownRows adds up those of the orders.
+	shownRows
 }
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
@@ -67,52 +68,59 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	})
 }
 
-// find refuses an ID that may be mistyped, since its cancel would stop nothing and seem to have worked. One that a wallet made has a checksum.
+// find refuses an ID that may be mistyped, or a payroll's name that is given as a dated order's, since
+// its cancel would stop nothing and seem to have worked. One that a wallet made has a checksum.
 func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isPayroll bool) (*note, error) {
 	n, noted, err := p.noteOf(id, c.Placed)
-	if err != nil || noted || c.NoRecord || (c.Placed != nil && !isPayroll) || !client.DateOfID(id).IsZero() {
+	if err != nil || noted || c.NoRecord || !client.DateOfID(id).IsZero() {
 		return n, err
 	}
-	outcome, err := p.nodes.Show(ctx, p.Address(), client.Order{Key: id})
+	asked := *n
+	if isPayroll {
+		asked.Placed = time.Time{}
+	}
+	outcome, err := p.look(ctx, &asked)
 	if err == nil && outcome.State == client.Unpaid {
-		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --no-record", n.ID)
+		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add --no-record.\n"+
+			"A payroll goes after --name, and a single order needs its --placed if it has one", n.ID)
 	}
 	return n, err
 }
 
+// run ends a payroll's whole line, also if only the ledger shows that the ID is a payroll's.
 func (c *cancel) run(ctx context.Context, p *payer) {
-	if c.isPayroll {
-		outcome, err := p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
-		c.state, c.err = outcome.State, err
-	} else {
-		outcome, err := p.CancelOrder(ctx, client.Order{Key: c.ID, Placed: c.Placed})
-		c.state, c.err = outcome.State, err
+	var outcome client.Outcome
+	var line client.PayrollOutcome
+	if !c.isPayroll {
+		outcome, c.err = p.CancelOrder(ctx, client.Order{Key: c.ID, Placed: c.Placed})
 	}
-	if c.err == nil {
-		c.paidRows, c.err = p.rowsBeforeCancel(ctx, c.note, c.state)
+	if c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0) {
+		line, c.err = p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
+		outcome = line.Order()
 	}
-	if errors.Is(c.err, client.ErrKeyReused) {
-		c.state = refused
-	} else if c.err != nil {
-		c.state = unseen
-	}
+	var untold error
+	c.shown, untold = p.describe(ctx, c.note, outcome, c.err)
+	c.shown.Corrections, c.err = line.Corrections, cmp.Or(c.err, untold)
 }
 
 func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
 	t, rows := cancelTally{Orders: map[string]client.State{}}, newTable()
 	for _, o := range cancels {
-		words := stateWords[o.state]
-		switch t.Orders[o.ID], err = o.state, errors.Join(err, o.err); {
-		case o.state == client.Paid:
+		state, words := o.shown.State, o.shown.words()
+		t.PaidRows, t.Corrections = t.PaidRows+o.shown.PaidRows, append(t.Corrections, o.shown.Corrections...)
+		switch t.Orders[o.ID], err = state, errors.Join(err, o.err); {
+		case state == client.Paid && o.isPayroll:
+			t.Paid, words = t.Paid+1, "PAID, so not cancelled"+o.shown.correctionWords()+"; no correction can pay from now on"
+		case state == client.Paid:
 			t.Paid, words = t.Paid+1, "PAID, so not cancelled"
-		case o.state == refused:
+		case state == refused && o.err == nil:
+			t.Paid, words = t.Paid+1, "not cancelled: other rows have paid under its name"
+		case state == refused:
 			words = "not cancelled: its ID has another date, or none"
-		case o.state == unseen && isOver(o.err):
+		case state == unseen && isOver(o.err):
 			words = "not cancelled: it is an earlier release's"
-		case o.state == unseen:
+		case state == unseen:
 			t.Open, words = t.Open+1, "not cancelled yet: it may pay"
-		case o.paidRows > 0:
-			t.Cancelled, t.PaidRows, words = t.Cancelled+1, t.PaidRows+o.paidRows, cancelledAfter(o.paidRows)
 		default:
 			t.Cancelled++
 		}
@@ -125,7 +133,7 @@ func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
 	}
 	for _, o := range cancels {
 		if o.path != "" && o.err == nil {
-			err = errors.Join(err, p.record.close(o.note, o.state == client.Paid || o.paidRows > 0))
+			err = errors.Join(err, p.closeNote(o.note, o.shown))
 		}
 	}
 	switch {
@@ -133,7 +141,7 @@ func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
 		return errors.Join(err, fmt.Errorf("%s may still pay; run the same command again", counted(t.Open, "order")))
 	case t.Paid > 0:
 		return errors.Join(err, fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order")))
-	case t.PaidRows > 0:
+	case t.PaidRows > 0 || len(t.Corrections) > 0:
 		return errors.Join(err, errors.New("too late for the rows that paid"))
 	}
 	return err

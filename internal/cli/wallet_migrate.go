@@ -3,19 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/migrate"
-	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
 
@@ -29,6 +25,7 @@ type walletMigrateCommand struct {
 	Rest      string   `xor:"job" type:"path" placeholder:"CSV" help:"Then write the rows of this sheet that an earlier wallet's payroll left unpaid."`
 	Name      string   `help:"That payroll's name (default: the file's)."`
 	Placed    *moment  `placeholder:"TIME" help:"The date that the order or the payroll was given, if any."`
+	AsRead    bool     `help:"With --rest, accept a file that has two readings, or a new payee with no checksum."`
 	payerFlags
 }
 
@@ -39,8 +36,8 @@ func (c *walletMigrateCommand) Run(ctx context.Context) (err error) {
 		if file, err = readPayroll(c.Rest); err != nil {
 			return printable(err)
 		}
-	case c.Name != "" || (c.Placed != nil && c.Show == ""):
-		return errors.New("--name goes only with --rest, and --placed with that or --show")
+	case c.Name != "" || c.AsRead || (c.Placed != nil && c.Show == ""):
+		return errors.New("--name and --as-read go only with --rest, and --placed with that or --show")
 	}
 	c.Timeout = cmp.Or(c.Timeout, migrationTimeout)
 	return c.usePayer(ctx, c.Show == "", func(ctx context.Context, p *payer) error {
@@ -151,8 +148,9 @@ func (c *walletMigrateCommand) writeRest(ctx context.Context, m *migrate.Migrati
 	}
 	shown := shownRest{"", next, len(byFate[migrate.Paid]), len(unpaid), file.linesAt(byFate[migrate.Cancelled]), file.linesAt(byFate[migrate.Doubtful])}
 	if unpaid != nil {
-		shown.File = stem + ".rest.csv"
-		if err := wholefile.Write(shown.File, 0o644, func(w io.Writer) error { return writeSheet(w, unpaid) }); err != nil {
+		if err := c.checkClear(ctx, m.Client, file); err != nil {
+			return err
+		} else if shown.File, err = writeRest(stem, unpaid); err != nil {
 			return err
 		}
 	}
@@ -173,10 +171,14 @@ func (c *walletMigrateCommand) writeRest(ctx context.Context, m *migrate.Migrati
 	return rows.Flush()
 }
 
-func writeSheet(w io.Writer, rows []tx.Transfer) error {
-	lines := [][]string{{"to", "amount", "reference"}}
-	for _, row := range rows {
-		lines = append(lines, []string{keys.FormatAddress(row.To), decimal(row.Amount), reference(row.Reference).String()})
+// checkClear raises the sheet's doubts, since the file that is written from it has one reading and a checksum for each payee.
+func (c *walletMigrateCommand) checkClear(ctx context.Context, nodes *client.Client, file *payrollFile) error {
+	if c.AsRead {
+		return nil
+	} else if err := file.doubtUncheckablePayees(ctx, nodes); err != nil || len(file.unclear) == 0 {
+		return err
 	}
-	return csv.NewWriter(w).WriteAll(lines)
+	notes := tableTo(os.Stderr)
+	addNotes(notes, "unclear", file.unclear)
+	return errors.Join(notes.Flush(), errors.New("no rest was written, since the file could mean something else. Mend it, or add --as-read"))
 }

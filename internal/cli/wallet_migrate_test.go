@@ -312,8 +312,12 @@ func TestAMigrationCountsDatedTransactionsAndImportsNone(t *testing.T) {
 
 // oldPayroll gives a key the past of a payroll that has paid its row of 1.
 func oldPayroll(t *testing.T, net *devnettest.Net, s shell, payee, name string) {
+	oldPayrollOn(t, net, s, payee, name, 0)
+}
+
+func oldPayrollOn(t *testing.T, net *devnettest.Net, s shell, payee, name string, placed uint64) {
 	key, to := s.key(), must.Get(keys.ParseAddress(payee))
-	row := chain.Order{Payer: key.Public(), Series: name, ID: fmt.Sprintf("%s/1/7/0/0", to)}.Pay(to, 1, 7, uint64(time.Now().Unix()))
+	row := chain.Order{Payer: key.Public(), Series: name, Placed: placed, ID: fmt.Sprintf("%s/1/7/0/0", to)}.Pay(to, 1, 7, uint64(time.Now().Unix()))
 	row.Sign(net.Genesis.ChainID(), key)
 	must.Get(net.Client().Settle(t.Context(), &row, client.Final))
 }
@@ -337,12 +341,41 @@ func TestTheRestOfAnOldPayrollLeavesOutWhatThisReleaseHasPaid(t *testing.T) {
 
 		s.write("june.csv", payrollOf(columns, payee, append(amounts, 4)...))
 		s.fails("wallet rest --file june.csv --name june/rest --duplicates pay", "migrate --rest FILE")
-		s.says("wallet migrate --rest june.csv --name june/rest", "paid 1,001 unpaid 2", "--name june/rest/rest")
-		s.says("wallet pay --file june.rest.csv --name june/rest/rest --repeated pay", "paid now 2")
-		s.says("wallet migrate --rest june.csv", "paid 1,003 unpaid 0")
-		s.write("june.csv", payrollOf(columns, payee, amounts...))
+		s.says("wallet migrate --rest june.csv --name june/rest", "paid 1,001 unpaid 0", "cancelled, so left out 2 rows")
+		s.write("june.csv", payrollOf(columns, payee, amounts[:1000]...))
 		s.fails("wallet migrate --rest june.csv", "lost or changed a row")
-		s.hasFinal(payee, 2007)
+		s.hasFinal(payee, 2001)
+	})
+	t.Run("as the rest of a rest, but no address that may be mistyped", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 2)
+		oldPayroll(t, net, s, payee, "june")
+		s.write("june.csv", payrollOf(columns, payee, 1, 2))
+		s.says("wallet migrate --rest june.csv", "unpaid 1")
+		s.says("wallet pay --file june.rest.csv --name june/rest")
+		s.write("june.csv", payrollOf(columns, payee, 1, 2)+keys.Generate().Public().String()+",4,7\n")
+		s.fails("wallet migrate --rest june.csv", "line 4", "no checksum", "--as-read")
+		s.says("wallet migrate --rest june.csv --as-read", "paid 2 unpaid 1", "--name june/rest/rest")
+	})
+	t.Run("for each of its dates apart", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 3)
+		weeks := []time.Time{time.Now().Add(-14 * 24 * time.Hour), time.Now().Add(-7 * 24 * time.Hour), time.Now()}
+		for _, week := range weeks {
+			oldPayrollOn(t, net, s, payee, "wages", uint64(week.Unix()))
+		}
+		s.write("wages.csv", payrollOf(columns, payee, 1, 50))
+		s.write("owed.csv", payrollOf(columns, payee, 50))
+		rest := func(week int) string {
+			return "wallet migrate --rest wages.csv --placed " + weeks[week].UTC().Format(time.RFC3339)
+		}
+		for week := range 2 {
+			_, name, _ := strings.Cut(s.says(rest(week), "paid 1 unpaid 1"), "--name ")
+			s.says("wallet pay --repeated pay --file wages.rest.csv --name "+strings.Trim(name, "'\n"), "paid now 1")
+			s.says(rest(week), "paid 2 unpaid 0")
+		}
+		s.says("wallet pay --repeated pay --file owed.csv --name wages/rest") // as the last release advised, for any date
+		s.says(rest(2), "paid 1 unpaid 0", "doubtful, so left out 1 row")
 	})
 	t.Run("under its own name, before its book turned up", func(t *testing.T) {
 		t.Parallel()

@@ -28,8 +28,13 @@ const payThem, skipThem choice = "pay", "skip"
 
 // payrollFlags go with --file.
 type payrollFlags struct {
-	Name       string   `group:"Payroll" help:"The payroll's name, such as wages-2027-01 (default: the file's). One name pays one sheet, once."`
-	DryRun     bool     `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	Name   *string `group:"Payroll" help:"The payroll's name, such as wages-2027-01 (default: the file's). One name pays one sheet, once."`
+	DryRun bool    `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	answerFlags
+}
+
+// answerFlags settle the doubts of every command that pays a sheet.
+type answerFlags struct {
 	Yes        bool     `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
 	Repeated   *choice  `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"Pay rows that are like recent payments, or with no --name, accept that the file has been paid."`
 	Besides    []string `group:"Payroll" sep:"none" placeholder:"ID" help:"Pay a row that is like the single order with this ID."`
@@ -47,11 +52,15 @@ type payrollRun struct {
 	*payer
 	file  *payrollFile
 	typed *bufio.Reader
+	// corrected has the names that a correction has ended, from the payroll's first.
+	corrected []string
 }
 
 // start reads the sheet, and settles the doubts that decide which rows it has.
 func (r *payrollRun) start(ctx context.Context, then func(context.Context) error) (err error) {
-	if r.file, err = readPayroll(r.path); err != nil {
+	if r.Name != nil && client.PlainID(*r.Name) == "" {
+		return errors.New("--name is empty")
+	} else if r.file, err = readPayroll(r.path); err != nil {
 		return printable(err)
 	}
 	r.Timeout, r.typed = cmp.Or(r.Timeout, 3*time.Minute+time.Duration(len(r.file.rows))*timePerRow), bufio.NewReader(os.Stdin)
@@ -74,7 +83,7 @@ func (r *payrollRun) start(ctx context.Context, then func(context.Context) error
 func (r *payrollRun) stem() string { return strings.TrimSuffix(r.path, filepath.Ext(r.path)) }
 
 func (r *payrollRun) payroll() client.Payroll {
-	return client.Payroll{Name: cmp.Or(r.Name, filepath.Base(r.stem())), Placed: r.placed, Rows: r.file.rows, PayDuplicates: true}
+	return client.Payroll{Name: cmp.Or(given(r.Name), filepath.Base(r.stem())), Placed: r.placed, Rows: r.file.rows, PayDuplicates: true}
 }
 
 func (r *payrollRun) step(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -93,11 +102,19 @@ func (r *payrollRun) pay(ctx context.Context) error {
 	if outcome.State != client.Unpaid && outcome.State != client.Open {
 		return r.finish(n, preview.Paid, outcome, preview.Err())
 	}
+	if r.Unsigned != "" { // nothing can keep a report true while the proposal travels
+		if _, err = r.PayPayroll(ctx, payroll); err != nil {
+			return r.advise(err)
+		}
+	}
 	// Every unpaid row is called open first, so that the report stays true if the run is killed.
 	if err := r.saveReport(preview.Paid, outcome); err != nil {
 		return fmt.Errorf("nothing was sent, since %s can't be written; copy the sheet to a folder that can: %w", r.reportPath(), err)
 	}
-	r.Sending = func(*tx.Signed) { _ = r.record.write(n) } // the name is the ID, so the note is only a help
+	r.Sending = func(t *tx.Signed) {
+		n.Terms = t.Envelope().Terms()
+		_ = r.record.write(n) // the name is the ID, so the note is only a help
+	}
 	shown := time.Now()
 	payroll.Progress = func(o client.PayrollOutcome) {
 		if time.Since(shown) >= progressEvery {
@@ -123,13 +140,12 @@ func (r *payrollRun) finish(n *note, before []bool, outcome client.PayrollOutcom
 	tally.Outcomes = r.reportPath()
 	err := errors.Join(failure, r.saveReport(before, outcome), r.printTally(tally))
 	if hasEnded(outcome.State) {
+		n.Rows = marksOf(r.file.rowsThat(outcome.Paid, true))
 		_ = r.record.close(n, tally.Paid > 0) // it is only a help
 	}
 	switch name := shellFlag("--name", outcome.Name) + r.who(); {
-	case outcome.State == client.Cancelled && tally.Paid > 0:
-		return fmt.Errorf("%w\nTo pay its other rows after all, run: kestrel wallet rest %s --file FILE", err, name)
 	case outcome.State == client.Cancelled:
-		return fmt.Errorf("%w\nNo row has paid. To pay them after all, give the payroll a new --name", err)
+		return errors.Join(err, r.adviseOnCancelled(outcome, tally, name))
 	case outcome.State != client.Paid:
 		return errors.Join(err, fmt.Errorf("%s not known to be paid; run the same command again, which pays nobody twice, or stop with: kestrel wallet cancel %s", counted(tally.Open, "row"), name))
 	case tally.PaidNow == 0:
@@ -138,12 +154,50 @@ func (r *payrollRun) finish(n *note, before []bool, outcome client.PayrollOutcom
 	return err
 }
 
+// adviseOnCancelled writes the rows that will never pay to a file, since a cancel bars every correction.
+func (r *payrollRun) adviseOnCancelled(outcome client.PayrollOutcome, tally payrollTally, name string) error {
+	words := correctedBy(outcome.Corrections)
+	switch {
+	case outcome.Correcting:
+		return fmt.Errorf("%s. A correction may still pay %s; finish it with 'kestrel wallet rest', or stop it with: kestrel wallet cancel %s", words, counted(tally.Open, "row"), name)
+	case tally.Cancelled == 0:
+		return fmt.Errorf("%s, and every row of this sheet has paid", words)
+	case tally.Paid == 0 && r.corrected == nil:
+		return errors.New("no row has paid. To pay them after all, give the payroll a new --name")
+	}
+	unpaid := r.file.rowsThat(outcome.Paid, false)
+	path, err := writeRest(r.stem(), unpaid)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%s. %s has the %s that did not pay; if they are owed after all, pay that file under a new --name", words, path, counted(len(unpaid), "row"))
+}
+
+func (f *payrollFile) rowsThat(paid []bool, have bool) (rows []tx.Transfer) {
+	for i, row := range f.rows {
+		if paid[i] == have {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func correctedBy(corrections []string) string {
+	if len(corrections) == 0 {
+		return "the payroll has ended"
+	}
+	return fmt.Sprintf("the payroll was corrected as %q", corrections[len(corrections)-1])
+}
+
 // advise is for an error that has left the sheet unsent.
 func (r *payrollRun) advise(err error) error {
 	switch name := shellFlag("--name", r.payroll().Name) + r.who(); {
 	case errors.Is(err, client.ErrKeyReused):
 		return fmt.Errorf("%w\nThe name has been used for other rows, another --placed or a single order. If this is the next payroll, give it a new --name.\n"+
 			"To correct the payroll, run: kestrel wallet rest %s --file FILE", err, name)
+	case errors.Is(err, client.ErrNoOrder):
+		return fmt.Errorf("%w\nCheck the name. To replace a correction that has paid nothing, name the payroll that it corrects.\n"+
+			"If the payroll was sent, cancel it with 'kestrel wallet cancel --name', and pay the sheet under a new name", err)
 	case errors.Is(err, client.ErrOld):
 		return fmt.Errorf("%w\nAn earlier release has begun a payroll of that name. If this is the next payroll, give it a new --name.\n"+
 			"To find its unpaid rows, run: kestrel wallet migrate --rest FILE %s%s", err, name, placedFlag(r.placed))

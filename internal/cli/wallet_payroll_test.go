@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -97,15 +98,113 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 		s.says("wallet pay --file payroll.csv --name feb --record laptop", "paid now 0 paid earlier 2")
 		s.hasFinal(payee, 8)
 	})
-	run("a row that was forgotten is paid as the rest", func(_ *testing.T, s shell, payee string) {
+	run("a row that was forgotten is paid as the rest", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
 		s.says("wallet pay --file pay.csv --name a", "paid now 2")
-		s.fails("wallet cancel --name a", "PAID", "too late")
 		s.write("pay.csv", payrollOf(columns, payee, 1, 4, 2))
 		s.fails("wallet rest --file pay.csv --name b", "Check the name")
 		s.says("wallet rest --file pay.csv --name a", "rows 1 paid now 1")
 		s.says("wallet rest --file pay.csv --name a --record laptop --json", `"payroll": "a/rest"`, `"paid_earlier": 1`)
-		s.hasFinal(payee, 7)
+		if report := s.read("pay.outcomes.csv"); strings.Count(report, ",final,a,earlier") != 2 || !strings.Contains(report, "3,"+payee+",4,7,final,a/rest,") {
+			t.Errorf("the report is %s", report)
+		}
+		s.write("pay.csv", payrollOf(columns, payee, 1, 4, 2, 8))
+		s.fails("wallet rest --file pay.csv --name a", "has been corrected", `"a/rest"`)
+		s.says("wallet rest --file pay.csv --name a/rest", "rows 1 paid now 1")
+		s.fails("wallet cancel --name a", "PAID", `up to "a/rest/rest"`, "too late")
+		s.fails("wallet pay --file pay.csv --name=", "--name is empty")
+		s.hasFinal(payee, 15)
+	})
+	run("a correction that is on its way is stopped", func(t *testing.T, s shell, payee string) {
+		for i, stop := range []string{"cancel --name 0", "cancel --name 1/rest", "rest --file right.csv --name 2"} {
+			s.write("right.csv", payrollOf(columns, payee, 1+i))
+			s.write("wrong.csv", payrollOf(columns, payee, 1+i, 5000+i))
+			s.says(fmt.Sprint("wallet pay --file right.csv --name ", i), "paid now 1")
+			wrong := fmt.Sprint("wallet rest --file wrong.csv --name ", i)
+			late := s.isLost(net, wrong)
+			if i == 0 {
+				s.fails("wallet "+stop, "no correction can pay")
+			} else {
+				s.says("wallet " + stop)
+			}
+			late.deliver(t)
+			s.fails(wrong, "was cancelled", "wrong.rest.csv has the 1 row")
+		}
+		s.says("wallet pay --file wrong.rest.csv --name after-all", "paid now 1")
+		s.hasFinal(payee, 5008)
+	})
+	run("a stale correction does not vouch for a later one", func(_ *testing.T, s shell, payee string) {
+		for rows, line := range []string{"pay", "rest"} {
+			s.write("pay.csv", longPayroll(payee, 1+rows))
+			s.says("wallet "+line+" --file pay.csv --name a", "paid now 1")
+		}
+		s.write("wrong.csv", longPayroll(payee, 3))
+		s.isLost(net, "wallet rest --file wrong.csv --name a/rest")
+		s.fails("wallet rest --file pay.csv --name a", `"a/rest/rest", may still pay`, "--name a/rest")
+		s.says("wallet rest --file pay.csv --name a/rest", "nothing is left")
+		s.says("wallet pending", "No orders")
+	})
+	run("a correction has a payroll's doubts", func(_ *testing.T, s shell, payee string) {
+		s.write("pay.csv", payrollOf(columns, payee, 1))
+		s.write("extra.csv", payrollOf(columns, payee, 2))
+		s.says("wallet pay --file pay.csv --name a")
+		s.says("wallet pay --file extra.csv")
+		s.says("wallet pay " + payee + " 4 --id bonus")
+		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 4))
+		s.fails("wallet rest --file pay.csv --name a", `like the payroll "extra"`, "--repeated pay")
+		s.fails("wallet rest --file pay.csv --name a --record laptop", "like the key's recent payments")
+		s.fails("wallet rest --file pay.csv --name a --repeated pay", "--besides bonus")
+		s.says("wallet rest --file pay.csv --name a --repeated pay --besides bonus", "paid now 2")
+		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 4, 1))
+		s.says("wallet rest --file pay.csv --name a/rest --duplicates pay --as-read", "paid now 1") // it is like only its own payroll's row
+		s.says("wallet pay " + payee + " 8 --id gift")
+		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 4, 1, 8))
+		s.fails("wallet rest --file pay.csv --name a/rest/rest --duplicates pay --as-read", "add --besides gift")
+		s.says("wallet rest --file pay.csv --name a/rest/rest --duplicates pay --as-read --besides gift", "paid now 1")
+		s.hasFinal(payee, 30)
+	})
+	run("a sheet that lost its name to other rows is not called paid", func(t *testing.T, s shell, payee string) {
+		s.write("whole.csv", payrollOf(columns, payee, 1, 2))
+		s.write("part.csv", payrollOf(columns, payee, 1))
+		for _, device := range []string{"office", "shown", "earlier"} {
+			s.isLost(net, "wallet pay --file whole.csv --name wages --record "+device)
+		}
+		s.isLost(net, "wallet pay --file part.csv --name wages --record same")
+		for _, path := range must.Get(filepath.Glob(filepath.Join(s.dir, "[es]a*", "order-*"))) { // the last release's notes have no terms
+			text := regexp.MustCompile(`,"terms":\[.*\]`).ReplaceAll(must.Get(os.ReadFile(path)), nil)
+			must.Pass(t, os.WriteFile(path, text, 0o600))
+		}
+		s.says("wallet pay --file part.csv --name wages --record laptop", "paid now 1")
+		s.says("wallet pending --record office", "--name wages REFUSED")
+		s.says("wallet show wages --record shown", "REFUSED")
+		s.says("wallet pending --record earlier", "REFUSED")
+		s.says("wallet pending --record same", "PAID")
+	})
+	run("another device's dated payroll is cancelled as a payroll", func(t *testing.T, s shell, payee string) {
+		s.write("wages.csv", payrollOf(columns, payee, 3))
+		placed := " --placed " + time.Now().UTC().Format(time.RFC3339)
+		late := s.isLost(net, "wallet pay --file wages.csv --record worker"+placed)
+		s.says("wallet pending --record worker", "--name wages"+placed)
+		s.fails("wallet cancel wages"+placed, "nothing was cancelled", "A payroll goes after --name")
+		s.says("wallet cancel --no-record --name wages"+placed, "CANCELLED")
+		late.deliver(t)
+		s.fails("wallet pay --file wages.csv --record worker"+placed, "was cancelled")
+	})
+	run("a proposal's cancel says that rows had paid", func(t *testing.T, s shell, payee string) {
+		s.write("pay.csv", longPayroll(payee, 1002))
+		s.says("wallet pay --file pay.csv --name june --unsigned june.json")
+		if _, err := os.Stat(filepath.Join(s.dir, "pay.outcomes.csv")); err == nil {
+			t.Error("a proposal has left a report, which nothing will bring up to date")
+		}
+		s.isHalfPaid(net, "pay.csv", "june")
+		s.says("wallet cancel --name june --unsigned stop.json")
+		for _, file := range []string{"stop.json", "june.json"} {
+			s.says("wallet sign --yes " + file)
+		}
+		for _, line := range []string{"send stop.json", "cancel --proposal june.json", "send june.json"} {
+			s.fails("wallet "+line, "up to 1,000 rows")
+		}
+		s.fails("wallet pay --file pay.csv --name june", "open or not sent 2", "A correction may still pay")
 	})
 	run("a half-paid payroll is corrected, though its other rows are on their way", func(t *testing.T, s shell, payee string) {
 		sheet := longPayroll(payee, 1002)
@@ -119,6 +218,9 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 		late.deliver(t)
 		s.says("wallet pay " + payee + " 100")
 		s.says("wallet pending", "No orders")
+		s.says("wallet show june", `corrections up to "june/rest"`)
+		s.write("pay.csv", sheet)
+		s.fails("wallet pay --file pay.csv --name june", "paid earlier 1,001", "cancelled 1", `corrected as "june/rest"`)
 		s.hasFinal(payee, 1151)
 	})
 	run("a cancel says that rows had paid", func(t *testing.T, s shell, payee string) {
@@ -129,11 +231,12 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 		}
 		s.says("wallet show june --record laptop", "up to 1,000 rows had paid")
 		s.says("wallet pending --json", `"paid_rows": 1000`)
-		s.fails("wallet pay --file pay.csv --name june", "paid earlier 1,000", "cancelled 2", "wallet rest --name june")
+		s.fails("wallet pay --file pay.csv --name june", "paid earlier 1,000", "cancelled 2", "pay.rest.csv has the 2 rows")
 		if report := s.read("pay.outcomes.csv"); strings.Count(report, ",final,") != 1000 || !strings.Contains(report, ",1,1002,cancelled,") {
 			t.Errorf("the report ends %s", report[len(report)-300:])
 		}
-		s.says("wallet rest --file pay.csv --name june", "paid now 2")
+		s.fails("wallet rest --file pay.csv --name june", "was cancelled", "pay.rest.csv has the 2 rows")
+		s.says("wallet pay --file pay.rest.csv", "paid now 2")
 		s.hasFinal(payee, 1002)
 		lines := must.Get(csv.NewReader(strings.NewReader(s.says("wallet history --csv"))).ReadAll())
 		for i := 2; i < len(lines); i++ {
@@ -142,8 +245,8 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 				t.Fatalf("in the statement, %v does not follow from %v", lines[i], lines[i-1])
 			}
 		}
-		if len(lines) != 2+1002+1 {
-			t.Errorf("the statement has %d lines; want one for each row, and one for the cancel", len(lines)-2)
+		if len(lines) != 2+1002+2 {
+			t.Errorf("the statement has %d lines; want one for each row, and one for each cancel", len(lines)-2)
 		}
 	})
 	run("a clerk who thinks better of paying duplicates", func(t *testing.T, s shell, payee string) {

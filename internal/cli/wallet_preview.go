@@ -8,10 +8,10 @@ import (
 	"io"
 	"os"
 	"strings"
-	"text/tabwriter"
 
 	"golang.org/x/term"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/sheet"
 )
@@ -75,7 +75,7 @@ func (r *payrollRun) preview(ctx context.Context) (preview *client.Preview, alik
 func (r *payrollRun) doubtOf(p *client.Preview, alike repeats) *doubt {
 	name := p.Name
 	switch {
-	case p.State == client.Paid && r.Name == "" && given(r.Repeated) != skipThem:
+	case p.State == client.Paid && r.Name == nil && given(r.Repeated) != skipThem:
 		return &doubt{what: fmt.Sprintf("the payroll %q has been paid", name), advice: "If this is the next payroll, give it a new --name. To see the outcomes again, add --repeated skip"}
 	case p.State != client.Unpaid:
 		return nil
@@ -83,7 +83,7 @@ func (r *payrollRun) doubtOf(p *client.Preview, alike repeats) *doubt {
 		return r.sheetsDoubt()
 	case alike.unfinished != "":
 		return &doubt{what: fmt.Sprintf("some rows are like %s, which may still pay", alike.unfinished), advice: "Finish that by its own name, or cancel it. 'kestrel wallet pending' shows how far it has come"}
-	case len(alike.rows) > 0 && given(r.Repeated) != payThem:
+	case alike.unnamed && given(r.Repeated) != payThem:
 		return &doubt{
 			fmt.Sprintf("%d of its %d rows are like %s", len(alike.rows), len(r.file.rows), strings.Join(alike.places, " and ")),
 			"If all are owed again, add --repeated pay. If a payroll was for the same debts, give that one's --name. If an order was, take its row out of the sheet",
@@ -135,7 +135,7 @@ func (r *payrollRun) asks() bool { return term.IsTerminal(int(os.Stdin.Fd())) &&
 
 func (r *payrollRun) settle(ctx context.Context, d *doubt) error {
 	if !r.asks() || d.settle == nil {
-		return fmt.Errorf("%s\nNothing was sent. %s", d.what, d.advice)
+		return fmt.Errorf("%s\nNo row was sent. %s", d.what, d.advice)
 	}
 	answer, err := prompt(ctx, r.typed, fmt.Sprintf("Careful: %s.\n%s", plainText(d.what), d.question), d.answers...)
 	if err == nil {
@@ -185,6 +185,8 @@ type shownPreview struct {
 	Unclear     []int        `json:"unclear,omitempty"`
 	Duplicates  []int        `json:"duplicates,omitempty"`
 	Repeated    []int        `json:"repeated,omitempty"`
+	// ComparedFrom is the first block whose payments the rows were compared with, if the nodes have pruned older ones.
+	ComparedFrom chain.Height `json:"compared_from,omitempty"`
 }
 
 func (r *payrollRun) printPreview(p *client.Preview, alike repeats) error {
@@ -199,14 +201,14 @@ func (r *payrollRun) printPreview(p *client.Preview, alike repeats) error {
 	if r.DryRun && r.JSON {
 		return printJSON(shownPreview{
 			p.Name, p.State, tally.Rows, tally.Open, p.Owed, p.Fees, p.Balance, tally.Paid,
-			linesOf(file.skipped), linesOf(file.unclear), file.linesAt(duplicates), file.linesAt(alike.rows),
+			linesOf(file.skipped), linesOf(file.unclear), file.linesAt(duplicates), file.linesAt(alike.rows), alike.from,
 		})
 	}
 	var out io.Writer = os.Stderr
 	if r.DryRun {
 		out = os.Stdout
 	}
-	rows := table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	rows := tableTo(out)
 	rows.add("payroll", p.Name)
 	rows.add("rows", number(tally.Rows))
 	rows.add("paid before", number(tally.Paid))
@@ -226,6 +228,9 @@ func (r *payrollRun) printPreview(p *client.Preview, alike repeats) error {
 	for _, place := range alike.places {
 		rows.add("those match", place)
 	}
+	if alike.from > 0 {
+		rows.add("compared only", fmt.Sprintf("with payments from block %d on, and with this device's notes; an archive in --node has older ones", alike.from))
+	}
 	addNotes(rows, "skipped", file.skipped)
 	addNotes(rows, "unclear", file.unclear)
 	return rows.Flush()
@@ -233,7 +238,7 @@ func (r *payrollRun) printPreview(p *client.Preview, alike repeats) error {
 
 func addNotes(rows table, label string, notes []sheet.Note) {
 	for _, note := range notes[:min(linesShown, len(notes))] {
-		rows.add(label, fmt.Sprintf("%.160s", note))
+		rows.add(label, fmt.Sprintf("%.200s", note))
 	}
 	if len(notes) > linesShown {
 		rows.add(label, counted(len(notes)-linesShown, "more line"))

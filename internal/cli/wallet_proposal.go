@@ -143,6 +143,9 @@ func (c *walletSendCommand) Run(ctx context.Context) error {
 	}
 	return c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
 		outcome, err := nodes.SendProposal(ctx, p, client.Final)
+		if outcome.State == client.Open || rowsBeforeCancel(outcome) > 0 && err != nil {
+			err = fmt.Errorf("up to %s of the payroll have paid; run its sheet again to see which.\n%w", counted(rowsSoFar(outcome), "row"), err)
+		}
 		switch steps := p.Steps(); {
 		case errors.Is(err, client.ErrExpired):
 			return fmt.Errorf("%w.\nPropose it again under the same ID, with --at if its approvers need longer", err)
@@ -176,6 +179,9 @@ func (c *walletCancelCommand) cancelProposal(ctx context.Context) error {
 func (f *walletFlags) reportEnd(p *client.Proposal, o client.Outcome, cancels bool) error {
 	if cancels && o.State != client.Cancelled {
 		return fmt.Errorf("too late: the order %q is %s", p.ID(), doneOr(o.State))
+	} else if shown := (shownOrder{ID: p.ID(), State: o.State, shownRows: shownRows{PaidRows: rowsBeforeCancel(o)}}); shown.PaidRows > 0 {
+		return errors.Join(f.printOrders([]shownOrder{shown}, shown),
+			fmt.Errorf("too late for the rows that paid. To stop its corrections too, run 'kestrel wallet cancel' with %s", shellFlag("--name", p.ID())))
 	}
 	return f.reportDone(o, fmt.Sprintf("The order %q is %s.", p.ID(), doneOr(o.State)))
 }

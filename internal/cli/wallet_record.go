@@ -46,6 +46,8 @@ type note struct {
 	// Transfer is a single order's. Rows has a mark for each of a payroll's.
 	Transfer *tx.Transfer `json:"transfer,omitempty"`
 	Rows     []byte       `json:"rows,omitempty"`
+	// Terms are a payroll's. A note that an earlier release wrote has none.
+	Terms tx.Terms `json:"terms,omitzero"`
 	// Told says that some command has printed the outcome, and that the note stays only to warn of a repeat.
 	Told bool `json:"told,omitempty"`
 

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -79,22 +78,26 @@ type repeats struct {
 	// places say where those payments are, and unfinished is one of them that may still pay.
 	places     []string
 	unfinished string
+	// unnamed says that some are no single order that this device has paid.
+	unnamed bool
 	// byHand is the ID of a paid single order among them, which --besides does not name.
 	byHand string
 	// newest is the latest transaction with a like transfer, if there is one.
 	newest chain.Hash
+	// from is the first block that was compared, or 0 if pruning hid nothing.
+	from chain.Height
 }
 
 // findRepeats does only what --repeated pay does not answer, if that is given. A monthly script always gives it.
 func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error) {
 	notes, err := r.record.unfinished()
 	answered := given(r.Repeated) == payThem
-	var sent []api.AccountPayment
-	if err == nil && !answered {
-		notes, sent, err = r.pastPayments(ctx)
-	}
 	singles, unread := r.record.notes(singleNotes)
-	if err = errors.Join(err, unread); err != nil {
+	var sent []api.AccountPayment
+	if err = errors.Join(err, unread); err == nil && !answered {
+		notes, sent, found.from, err = r.pastPayments(ctx, singles)
+	}
+	if err != nil {
 		return found, fmt.Errorf("nothing was sent, since the rows could not be compared with the key's other payments: %w", err)
 	}
 	rows := map[int]bool{}
@@ -120,12 +123,6 @@ func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error)
 		}
 	}
 	own := setOf((&note{Rows: marksOf(r.file.rows)}).marks())
-	for _, n := range singles {
-		if n.Transfer != nil && own.hasLike(markOf(*n.Transfer)) && !slices.Contains(r.Besides, n.ID) {
-			found.byHand = n.ID
-			compare(fmt.Sprintf("the order %q", n.ID), n.marks())
-		}
-	}
 	if len(rows) < len(r.file.rows) && len(sent) > 0 {
 		marks := make([]mark, len(sent))
 		for i, row := range slices.Backward(sent) {
@@ -136,20 +133,44 @@ func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error)
 		}
 		compare("the key's recent payments", marks)
 	}
+	found.unnamed = len(rows) > 0
+	for _, n := range singles {
+		if n.Transfer != nil && own.hasLike(markOf(*n.Transfer)) && !slices.Contains(r.Besides, n.ID) {
+			found.byHand = n.ID
+			compare(fmt.Sprintf("the order %q", n.ID), n.marks())
+		}
+	}
 	found.rows = slices.Sorted(maps.Keys(rows))
 	return found, nil
 }
 
-// continues reports whether the run's payroll is the one with a name, or the rest of that.
+// continues reports whether the run's payroll is the one with a name, or corrects that.
 func (r *payrollRun) continues(name string) bool {
-	own := client.PlainID(r.payroll().Name)
-	return own == name || (strings.HasPrefix(own, name+"/") && strings.ReplaceAll(own[len(name):], "/rest", "") == "")
+	return name == client.PlainID(r.payroll().Name) || slices.Contains(r.corrected, name)
 }
 
-func (r *payrollRun) pastPayments(ctx context.Context) (notes []*note, sent []api.AccountPayment, err error) {
+// pastPayments leaves out those of some single orders, and those that a correction has already taken out of its sheet.
+func (r *payrollRun) pastPayments(ctx context.Context, singles []*note) (notes []*note, sent []api.AccountPayment, from chain.Height, err error) {
 	if notes, err = r.record.notes(namedNotes, madeNotes, paidNotes); err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	sent, err = r.nodes.LatestSent(ctx, r.Address(), paymentsCompared)
-	return notes, slices.DeleteFunc(sent, func(row api.AccountPayment) bool { return row.Receipt.Status.Decided() && !row.Receipt.Status.Paid() }), err
+	latest, err := r.nodes.LatestSent(ctx, r.Address(), paymentsCompared)
+	own := map[tx.Transfer]int{}
+	for _, row := range r.file.settled {
+		own[row]++
+	}
+	for _, n := range singles {
+		own[given(n.Transfer)]++
+	}
+	for _, row := range latest.Payments {
+		if status, paid := row.Receipt.Status, transferOf(&row.Payment); status.Paid() && own[paid] > 0 {
+			own[paid]--
+		} else if status.Paid() || !status.Decided() {
+			sent = append(sent, row)
+		}
+	}
+	if latest.From > 1 {
+		from = latest.From
+	}
+	return notes, sent, from, err
 }

@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"encoding/csv"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // csvBufferBytes spares a long sheet thousands of writes.
@@ -51,7 +54,7 @@ func statusOf(row int, before []bool, outcome client.PayrollOutcome) (status, pa
 		return "final", "earlier"
 	case outcome.Paid[row]:
 		return "final", "now"
-	case outcome.State == client.Cancelled:
+	case outcome.State == client.Cancelled && !outcome.Correcting:
 		return "cancelled", ""
 	}
 	return "open", ""
@@ -75,17 +78,33 @@ func (f *walletFlags) printTally(t payrollTally) error {
 func (r *payrollRun) reportPath() string { return r.stem() + ".outcomes.csv" }
 
 func (r *payrollRun) saveReport(before []bool, outcome client.PayrollOutcome) error {
-	return wholefile.Write(r.reportPath(), 0o644, func(w io.Writer) error { return r.file.writeReport(w, before, outcome) })
+	first := client.LineTo(r.payroll().Name)[0]
+	return wholefile.Write(r.reportPath(), 0o644, func(w io.Writer) error { return r.file.writeReport(w, first, before, outcome) })
 }
 
-func (f *payrollFile) writeReport(w io.Writer, before []bool, outcome client.PayrollOutcome) error {
+// writeReport has every row of the sheet. Those that had paid before a correction stand under the payroll's first name.
+func (f *payrollFile) writeReport(w io.Writer, first string, before []bool, outcome client.PayrollOutcome) error {
 	out := csv.NewWriter(bufio.NewWriterSize(w, csvBufferBytes))
 	// The writer keeps its first error for Error.
 	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "payroll", "paid"})
-	for i, row := range f.rows {
-		status, paid := statusOf(i, before, outcome)
-		_ = out.Write([]string{strconv.Itoa(f.lines[i]), keys.FormatAddress(row.To), decimal(row.Amount), reference(row.Reference).String(), status, outcome.Name, paid})
+	for _, line := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(f.lines), maps.Keys(f.settled)))) {
+		row, name, status, paid := f.settled[line], first, "final", "earlier"
+		if i, isDue := slices.BinarySearch(f.lines, line); isDue {
+			row, name = f.rows[i], outcome.Name
+			status, paid = statusOf(i, before, outcome)
+		}
+		_ = out.Write([]string{strconv.Itoa(line), keys.FormatAddress(row.To), decimal(row.Amount), reference(row.Reference).String(), status, name, paid})
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// writeRest saves some of a sheet's rows beside it, as a sheet of their own.
+func writeRest(stem string, rows []tx.Transfer) (path string, _ error) {
+	lines := [][]string{{"to", "amount", "reference"}}
+	for _, row := range rows {
+		lines = append(lines, []string{keys.FormatAddress(row.To), decimal(row.Amount), reference(row.Reference).String()})
+	}
+	path = stem + ".rest.csv"
+	return path, wholefile.Write(path, 0o644, func(w io.Writer) error { return csv.NewWriter(w).WriteAll(lines) })
 }

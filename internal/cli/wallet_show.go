@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,26 +41,7 @@ type shownOrder struct {
 	*tx.Transfer
 	Rows     int    `json:"rows,omitempty"`
 	Reserved uint64 `json:"reserved,string,omitempty"`
-	// PaidRows had paid before a payroll's cancel, or up to 999 fewer if its last step was among them.
-	PaidRows int `json:"paid_rows,omitempty"`
-}
-
-// rowsBeforeCancel returns PaidRows for any order that is cancelled, since its ID may be a payroll's name.
-func (p *payer) rowsBeforeCancel(ctx context.Context, n *note, state client.State) (int, error) {
-	if state != client.Cancelled || !client.DateOfID(n.ID).IsZero() {
-		return 0, nil
-	}
-	key := chain.Order{Payer: p.Address(), ID: n.ID}.Key()
-	view, err := p.nodes.Records(ctx, p.Address(), key)
-	if err != nil {
-		return 0, fmt.Errorf("%q is cancelled, but if it is a payroll, some of its rows may have paid: %w", n.ID, err)
-	}
-	record, err := view.Order(key)
-	return record.Steps.Len() * tx.MaxOperations, err
-}
-
-func cancelledAfter(rows int) string {
-	return fmt.Sprintf("CANCELLED, after up to %s had paid; run its sheet again to see which", counted(rows, "row"))
+	shownRows
 }
 
 // look asks the ledger about a note's order. A payroll's date is no part of its name.
@@ -103,12 +83,12 @@ func (c *walletShowCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		shown := shownOrder{ID: outcome.Key, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer}
+		shown, err := p.describe(ctx, n, outcome, nil)
+		if err != nil {
+			return err
+		}
 		if transfers := show(outcome).Transfers; len(transfers) == 1 {
 			shown.Transfer = &transfers[0]
-		}
-		if shown.PaidRows, err = p.rowsBeforeCancel(ctx, n, shown.State); err != nil {
-			return err
 		}
 		if err := c.printOrders([]shownOrder{shown}, shown); err != nil || !noted {
 			return err
@@ -187,13 +167,7 @@ func (p *payer) lookAll(ctx context.Context, notes []*note) ([]shownOrder, error
 	for i, n := range notes {
 		looking.Go(func() error {
 			outcome, err := p.look(ctx, n)
-			paidRows, untold := p.rowsBeforeCancel(ctx, n, outcome.State)
-			if err = cmp.Or(err, untold); errors.Is(err, client.ErrKeyReused) {
-				outcome.State, err = refused, nil
-			} else if err != nil {
-				outcome.State = unseen
-			}
-			orders[i] = shownOrder{ID: n.ID, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer, Rows: len(n.Rows) / markSize, PaidRows: paidRows}
+			orders[i], err = p.describe(ctx, n, outcome, err)
 			return err
 		})
 	}
@@ -226,11 +200,7 @@ func (f *walletFlags) printOrders(orders []shownOrder, asJSON any) error {
 		case o.State == client.Unpaid && o.Placed.IsZero() && client.DateOfID(o.ID).IsZero():
 			what = "if the order had a --placed, give that"
 		}
-		state := stateWords[o.State]
-		if o.PaidRows > 0 {
-			state = cancelledAfter(o.PaidRows)
-		}
-		rows.add(cmp.Or(o.ID, "?")+placedFlag(o.Placed), state, what)
+		rows.add(o.operands(), o.words(), what)
 	}
 	return rows.Flush()
 }

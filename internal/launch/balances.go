@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"os"
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
@@ -84,7 +83,7 @@ func readSheet(path string, asRead bool) (wallets []ledger.Wallet, ignored []str
 	for row, err := range table.Rows() {
 		if err != nil {
 			problems.Add(err)
-		} else if statedTotal == nil && strings.EqualFold(strings.TrimRight(row.Cells[0], "s:"), "total") {
+		} else if statedTotal == nil && row.IsTotal {
 			statedTotal = &row
 		} else {
 			rows = append(rows, balanceRow{line: row.Line, cells: row.Cells})

@@ -1,13 +1,9 @@
 package migrate
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -15,57 +11,6 @@ import (
 )
 
 // An old payroll was a series of plain orders for each of its rounds. A seal gave a round to one sheet, and a stop ended it.
-
-// ErrNoPayroll keeps a slip in a name or a date from calling every row unpaid.
-var ErrNoPayroll = errors.New("no earlier wallet has begun a payroll of that name and date")
-
-const restSuffix = "/rest"
-
-// Rest returns the fate of each row of an old payroll's sheet, and the name under which to pay those that are owed.
-// The key must have migrated, or an earlier wallet could still pay some.
-func (m *Migration) Rest(ctx context.Context, name string, placed uint64, sheet []tx.Transfer) (fates []Fate, next string, _ error) {
-	p, err := m.gatherNow(ctx)
-	if err != nil {
-		return nil, "", err
-	}
-	old := p.payroll(name, placed)
-	for !old.hasBegun() && strings.HasSuffix(old.plain, restSuffix) {
-		old = p.payroll(strings.TrimSuffix(old.plain, restSuffix), placed)
-	}
-	if !old.hasBegun() {
-		return nil, "", ErrNoPayroll
-	} else if !p.closed {
-		return nil, "", client.ErrMigrate
-	} else if fates, err = old.fates(sheet); err != nil {
-		return nil, "", err
-	}
-	// Transactions may have paid rows as a rest, or under the name itself if its book came late.
-	for next = old.plain; ; next += restSuffix {
-		switch state, paid, err := m.Client.PaidRows(ctx, m.Payer, next); {
-		case err != nil:
-			return nil, "", err
-		case state == client.Unpaid && next != old.plain:
-			return fates, next, nil
-		case state == client.Open:
-			return nil, "", fmt.Errorf("the payroll %q may still pay some of these rows; finish it, or cancel it", next)
-		case !markPaid(fates, sheet, paid):
-			return nil, "", fmt.Errorf("%w: give the sheet with every row that %q has paid", client.ErrPayrollChanged, next)
-		}
-	}
-}
-
-// markPaid reports whether the sheet has an unpaid row for each that is counted. Of equal rows it takes those that are owed first.
-func markPaid(fates []Fate, sheet []tx.Transfer, paid map[tx.Transfer]int) bool {
-	for fate := Owed; fate < Paid; fate++ {
-		for i, row := range sheet {
-			if fates[i] == fate && paid[row] > 0 {
-				fates[i], paid[row] = Paid, paid[row]-1
-			}
-		}
-	}
-	maps.DeleteFunc(paid, func(_ tx.Transfer, left int) bool { return left == 0 })
-	return len(paid) == 0
-}
 
 // A row is known by its terms, and by how many equal rows come before it.
 type row struct {

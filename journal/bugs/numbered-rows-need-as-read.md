@@ -12,4 +12,4 @@
 
 **Test.** `TestSmallAmountsMayBeNumberedPastNinetyNine`, `TestNumberedAmountsMayVary`, `TestAnUnquoted1200AmongNumberedRowsIsDoubted`.
 
-**What is left.** `TestOpenAnUnnumberedRowCanPassForANumberedOne` shows row 200, which is a limit of the design.
+**What is left.** Row 200 was [mended later](sheet-guesses-an-amount.md).

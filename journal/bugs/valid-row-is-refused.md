@@ -8,4 +8,4 @@
 
 **Cost.** `A,1,499` among other small amounts, in a file of whole rows, now pays 1. It is byte for byte a valid file, and the preview shows its total. Four such files left the test of doubts, and two are back in it with a row cut short.
 
-**Test.** `TestARowThatFillsItsHeaderIsReadAsItIsWritten`.
+**Test.** This fix was [undone later](sheet-guesses-an-amount.md), and its test now demands a doubt.

@@ -114,6 +114,16 @@ export class NoOrder extends Lasting {
   override name = "NoOrder";
 }
 
+/** Another sheet has corrected the payroll. To correct it again, give the name in latest. */
+export class Corrected extends Lasting {
+  override name = "Corrected";
+  constructor(readonly latest: string) {
+    super(
+      `another sheet has corrected the payroll, and paid rows as ${JSON.stringify(latest)}; to correct it again, give that name`,
+    );
+  }
+}
+
 /** A corrected sheet lacks a row that has paid, so that row may be in it in another form. */
 export class PayrollChanged extends Lasting {
   override name = "PayrollChanged";

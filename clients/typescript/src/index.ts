@@ -7,6 +7,7 @@ export type { Amendment, NewGrant } from "./amendment.js";
 export { type Balance, type CallOptions, Client, type Config, type Holdings, type WaitOptions } from "./client.js";
 export {
   Cancelled,
+  Corrected,
   Ended,
   Expired,
   GaveUp,

@@ -41,6 +41,10 @@ export interface PayrollOutcome {
   state: Look["state"];
   /** Says of each row whether it has paid, and is final. It is empty unless the rows are the sheet that began. */
   paid: boolean[];
+  /** Names the payrolls that have corrected a cancelled one, and have paid rows. Those count in paid, and not in the state. */
+  corrections: string[];
+  /** Says that a correction is open or may be on its way, so that a row which has not paid still may. */
+  correcting: boolean;
   /** Says that this call has sent nothing. */
   earlier: boolean;
 }
@@ -86,12 +90,12 @@ export class Sheet {
     for (let step = 0; state !== "paid" && step * transfersInStep < paid.length; step++)
       if (record?.has(step))
         for (const { row } of this.sorted.slice(step * transfersInStep, (step + 1) * transfersInStep)) paid[row] = true;
-    return { name: this.name.key, state, paid, earlier };
+    return { name: this.name.key, state, paid, corrections: [], correcting: false, earlier };
   }
 
   /** It throws if a row that is still to pay has a doubtful payee. */
-  async preview(chain: Chain, seen: Look, signal: AbortSignal): Promise<Preview> {
-    const [outcome, begins] = [this.outcome(seen), seen.state === "unpaid"];
+  async preview(chain: Chain, seen: Look, signal: AbortSignal, outcome = this.outcome(seen)): Promise<Preview> {
+    const begins = seen.state === "unpaid";
     const due = begins || seen.state === "open" ? this.sorted.filter(({ row }) => !outcome.paid[row]) : [];
     const [rules, strangers] = await Promise.all([presentRules(chain, signal), unopenedOf(chain, due, signal)]);
     await checkUnopened(chain, strangers, signal);
@@ -115,6 +119,16 @@ export class Sheet {
       .sort((a, b) => a - b);
   }
 
+  /** Marks an unpaid row for each of some transfers that has one. */
+  mark(paid: boolean[], transfers: Transfer[]): void {
+    const left = transfers.toSorted(byTerms).reverse();
+    for (const transfer of this.sorted.filter(({ row }) => !paid[row])) {
+      const compare = () => byTerms(left.at(-1) as Transfer, transfer);
+      while (left.length && compare() < 0) left.pop();
+      if (left.length && !compare()) paid[transfer.row] = !!left.pop();
+    }
+  }
+
   /** Returns the caller's rows, less one for each that has paid. */
   without(paid: Transfer[]): Row[] {
     const [gone, taken] = [paid.toSorted(byTerms), new Set<number>()];
@@ -135,7 +149,7 @@ const Postings = v.object({
 });
 const Signed = v.object({ transaction: Bytes });
 
-/** Returns the rows that a payroll which has ended has paid. Its record's terms bear each step out, so they need no other proof. */
+/** Returns the rows that a payroll has paid. Its record's terms bear each step out, so they need no other proof. */
 export function paidRows(chain: Chain, name: Name, record: LastingOrder, signal: AbortSignal): Promise<Transfer[]> {
   const [found, key] = [new Map<number, Transfer[]>(), orderKeyOf(name)];
   let wanted =

@@ -4,10 +4,11 @@ import { exitOf, isExit, parseCheckedAddress, readAddress } from "./address.js";
 import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
 import { type Ending, Errand, type SigningOptions, type Task } from "./errand.js";
-import { Cancelled, NoFunds, NoOrder, Refusal } from "./errors.js";
+import { Cancelled, NoFunds, Refusal } from "./errors.js";
 import { type PaidOut, payOut } from "./escrow.js";
 import { force } from "./force.js";
 import { newSeed, type Signer } from "./key.js";
+import { type Hands, restOf, withCorrections } from "./line.js";
 import type { Look, Question } from "./look.js";
 import {
   checkWhole,
@@ -24,7 +25,7 @@ import {
 } from "./order.js";
 import { type OrderOutcome, outcomeOf, type Result, resultOf } from "./outcome.js";
 import { checkPayees } from "./payee.js";
-import { type Payroll, type PayrollOutcome, type Preview, paidRows, Sheet } from "./payroll.js";
+import { type Payroll, type PayrollOutcome, type Preview, Sheet } from "./payroll.js";
 import type { Key, Proposal } from "./proposal.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { type PaymentRequest, termsOfRequest } from "./request.js";
@@ -202,7 +203,8 @@ export class Wallet {
   /** Returns what a payroll has paid and would cost, and signs nothing. */
   async preview(payroll: Payroll, options: CallOptions = {}): Promise<Preview> {
     const [sheet, signal] = [this.#sheetOf(payroll), payrollSignal(payroll, options)];
-    return sheet.preview(this.client.chain, await this.#errand(sheet, signal).see(), signal);
+    const seen = await this.#errand(sheet, signal).see();
+    return sheet.preview(this.client.chain, seen, signal, await withCorrections(this.#hands({ signal }), sheet, seen, false));
   }
 
   /** Pays every row of a payroll once, and waits until all are final. By default it tries for a minute, and 10 ms more for each row. */
@@ -222,29 +224,29 @@ export class Wallet {
     return sheet.outcome(ending, ending.earlier);
   }
 
-  /** Stops the rows that have not paid, for every device, and frees their money. The state is paid if that came too late. */
+  /** Stops the unpaid rows of a payroll and of its corrections for good, and frees their money. The state is paid if that came too late. */
   async cancelPayroll(payroll: Omit<Payroll, "rows"> & { rows?: Row[] }, options: PayOptions = {}): Promise<PayrollOutcome> {
-    const sheet = this.#sheetOf({ rows: [], ...payroll });
-    const ending = await this.#cancel(sheet.name, options);
-    return sheet.outcome(ending, ending.earlier);
+    const whole = { rows: [], ...payroll };
+    const [sheet, hands] = [this.#sheetOf(whole), this.#hands({ ...options, signal: payrollSignal(whole, options) })];
+    return withCorrections(hands, sheet, await hands.cancel(sheet.name), true);
   }
 
-  /** Takes a corrected sheet, cancels the payroll of that name, and returns the rows that it has not paid, as the payroll to pay. */
+  /**
+   * Takes the whole sheet as it should have been, cancels the payroll NAME, and returns the unpaid rows as the payroll NAME/rest.
+   * If there are none, it cancels that name too. To correct a correction, give it the name NAME/rest.
+   */
   async rest(corrected: Payroll, options: PayOptions = {}): Promise<Payroll> {
-    const signal = payrollSignal(corrected, options);
-    // The rows that each earlier correction has paid must come out too.
-    const first = { ...corrected, name: this.#sheetOf({ ...corrected, rows: [] }).name.key.replace(/(\/rest)+$/, "") };
-    for (let payroll: Payroll = first; ; ) {
-      const sheet = this.#sheetOf(payroll);
-      const seen = await this.#errand({ name: sheet.name }, signal).see();
-      if (payroll !== first && (seen.state === "unpaid" || (sheet.began(seen.record) && seen.state !== "cancelled")))
-        return payroll;
-      // A slip in the name would otherwise pay the whole sheet again.
-      if (payroll === first && !seen.record?.terms) throw new NoOrder(`no payroll named ${JSON.stringify(first.name)} has begun`);
-      const { record } = seen.state === "open" ? await this.#cancel(sheet.name, { ...options, signal }) : seen;
-      const paid = record ? await paidRows(this.client.chain, sheet.name, record, signal) : [];
-      payroll = { ...payroll, name: `${sheet.name.key}/rest`, rows: sheet.without(paid) };
-    }
+    return restOf(this.#hands({ ...options, signal: payrollSignal(corrected, options) }), corrected);
+  }
+
+  #hands(options: PayOptions & { signal: AbortSignal }): Hands {
+    return {
+      chain: this.client.chain,
+      signal: options.signal,
+      sheetOf: (payroll) => this.#sheetOf(payroll),
+      see: (name) => this.#errand({ name }, options.signal).see(),
+      cancel: (name) => this.#cancel(name, options),
+    };
   }
 
   async #ask(order: Order, want: Firmness, signal: AbortSignal) {

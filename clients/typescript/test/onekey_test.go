@@ -100,7 +100,7 @@ func TestGoAndTypeScriptFinishEachOthersPayrolls(t *testing.T) {
 	p.beginPayroll("rest")
 	must.Get(wallet.PayPayroll(net.Context, rest))
 	p.want(`wallet.payPayroll(rest)`+paidRows, "paid,1600")
-	p.want(`wallet.rest(`+wages(2601)+`).then((rest) => wallet.payPayroll(rest))`+paidRows, "paid,1")
+	p.want(`wallet.rest({...`+wages(2601)+`, name: "wages/rest"}).then((rest) => wallet.payPayroll(rest))`+paidRows, "paid,1")
 	wantReceived(t, net, 2601)
 }
 

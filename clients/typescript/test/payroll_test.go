@@ -64,18 +64,18 @@ func TestPayrolls(t *testing.T) {
 		p.hasSpent(net, 5000)
 	})
 
-	stories.run(t, "a correction pays what a cancel has left", func(t *testing.T) {
+	stories.run(t, "a correction pays what its cancel has left", func(t *testing.T) {
 		p := site.connect(t, net, 1, net.URLs...)
 		p.beginPayroll(wages(2500))
 		p.hasSpent(net, 3500)
 		p.wantError(`wallet.payPayroll(`+wages(2600)+`)`, "KeyReused", "other terms")
-		p.want(`wallet.cancelPayroll(`+wages(2500)+`)`+paidRows, "cancelled,1000")
-		p.hasSpent(net, 2001)
 		p.wantError(`wallet.rest(`+wages(999)+`)`, "PayrollChanged", "with reference 1000")
+		p.hasSpent(net, 2001)
 		for range 2 {
 			p.want(`wallet.rest(`+wages(2600)+`).then((rest) => wallet.payPayroll(rest))`+paidRows, "paid,1600")
 		}
-		p.hasSpent(net, 5201)
+		p.want(`wallet.cancelPayroll(`+wages(2500)+`)`+paidRows, "cancelled,2500")
+		p.hasSpent(net, 5202)
 	})
 
 	stories.run(t, "mistakes are refused", func(t *testing.T) {

@@ -11,14 +11,13 @@ import (
 )
 
 var (
-	firstGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
-	laterGroup     = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
-	pairGroup      = regexp.MustCompile(`^\d{2}$`)
-	roundThousands = regexp.MustCompile(`^\+?\d\d?,.*(00|25|50|75)$`)
-	oneComma       = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
-	shortGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
-	commaGroups    = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
-	decimalComma   = regexp.MustCompile(`,00?$|\.\d{3}\.`)
+	firstGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
+	laterGroup   = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
+	pairGroup    = regexp.MustCompile(`^\d{2}$`)
+	oneComma     = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
+	shortGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
+	commaGroups  = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
+	decimalComma = regexp.MustCompile(`,00?$|\.\d{3}\.`)
 )
 
 // amounts gathers the cells that can be read two ways, and what the other rows show of how the file was written.
@@ -30,9 +29,8 @@ type amounts struct {
 	// following counts the numbers up to 1,000 in the next column, and unnumbered says that some row has none there.
 	following  [1001]int
 	unnumbered bool
-	// sizes marks the amounts that may have run on, and unround says that one of them does not look like round thousands.
-	sizes   [1000]bool
-	unround bool
+	// sizes marks the amounts that may have run on.
+	sizes [1000]bool
 	// zeros says that one of them stands before 000, which is nobody's reference.
 	zeros bool
 	// least is the smallest of the other amounts, or 0, and styles has those of their rows.
@@ -82,7 +80,7 @@ func (a *amounts) see(r record, delimiter rune) {
 	}
 	switch {
 	case runsOn:
-		a.sizes[n], a.unround = true, a.unround || !roundThousands.MatchString(amount+","+next)
+		a.sizes[n] = true
 		a.zeros = a.zeros || strings.HasPrefix(next, "000")
 		a.suspects = append(a.suspects, suspect{r.line, len(r.cells), amount, next, r.styleAt(a.place), r.cells[len(r.cells)-1] == ""})
 	case oneComma.MatchString(amount) || shortGroup.MatchString(amount):
@@ -111,31 +109,33 @@ func (r record) groupsAfter(place int) string {
 	return strings.Join(r.cells[place+1:end], ",")
 }
 
-// Doubts names a row that may be a title or be shifted, and each amount by which a person could mean something else than Number reads,
-// unless the rest of the file settles it. Call it once Rows has ended.
-func (t *Table) Doubts() (doubts []Note) {
-	doubts = slices.Concat(t.titleDoubts(), t.shiftDoubts(), t.cutOff)
+// Doubts returns both kinds. Call it once Rows has ended.
+func (t *Table) Doubts() []Note { return slices.Concat(t.LayoutDoubts(), t.AmountDoubts()) }
+
+// LayoutDoubts names each row that may be a title or be shifted.
+func (t *Table) LayoutDoubts() []Note { return slices.Concat(t.titleDoubts(), t.shiftDoubts()) }
+
+// AmountDoubts names each amount by which a person could mean something else than Number reads, unless the rest of the file settles it.
+// A total that matches settles them all, unless it is among them.
+func (t *Table) AmountDoubts() []Note {
+	doubts := slices.Clone(t.cutOff)
 	odd := t.amounts.largestOdd()
 	for _, s := range t.amounts.suspects {
-		if text := t.amounts.doubt(s, t.delimiter, s.next != "" && t.showsRunningOn(s, odd)); text != "" {
+		if text := t.amounts.doubt(s, t.delimiter, s.next != "" && t.mayRunOn(s, odd)); text != "" {
 			doubts = append(doubts, Note{s.line, text})
 		}
 	}
 	return doubts
 }
 
-// showsRunningOn needs a sign in the file, since 250,101 under the headings amount and reference is a sound row.
-func (t *Table) showsRunningOn(s suspect, largestOdd uint64) bool {
+// mayRunOn doubts 250,101 under the headings amount and reference, unless 101 is the row's number and the row is like the others.
+func (t *Table) mayRunOn(s suspect, largestOdd uint64) bool {
 	a := &t.amounts
 	amount, _ := Number(s.amount) // it has been matched as digits
-	numbered := a.isRunningNumber(s.next)
-	switch {
-	case a.zeros || amount <= largestOdd || (len(a.styles) > 0 && !a.styles[s.style]):
+	if !a.isRunningNumber(s.next) || a.zeros || amount <= largestOdd || (len(a.styles) > 0 && !a.styles[s.style]) {
 		return true
-	case t.narrowest < len(t.header): // where rows leave cells out, their length shows nothing
-		return !numbered || amount < a.least || (s.endsEmpty && s.width > t.narrowest)
 	}
-	return !a.unround && !numbered
+	return t.narrowest < len(t.header) && (amount < a.least || (s.endsEmpty && s.width > t.narrowest))
 }
 
 func (a *amounts) doubt(s suspect, delimiter rune, runsOn bool) string {
@@ -144,7 +144,7 @@ func (a *amounts) doubt(s suspect, delimiter rune, runsOn bool) string {
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
 	case runsOn:
-		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
+		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s", or add a row "Total"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
 	case shortGroup.MatchString(s.amount) && !decimalLocale && (a.decimalCommas == 1 || a.commaGroups > 0):
@@ -153,11 +153,11 @@ func (a *amounts) doubt(s suspect, delimiter rune, runsOn bool) string {
 	return ""
 }
 
-// isRunningNumber reports whether a cell numbers its row, in a sheet whose rows all count up from 1.
-// A few neighbours show nothing: beside a reference of 199, 1,200 is still a likely amount.
+// isRunningNumber reports whether a cell numbers its row, in a sheet whose rows count from 1 to 1,000 or more.
+// The other reading would leave a hole in that count. A shorter count may end in rows that have no number.
 func (a *amounts) isRunningNumber(cell string) bool {
 	n, err := strconv.Atoi(cell)
-	return err == nil && cell[0] != '0' && !a.unnumbered && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
+	return err == nil && cell[0] != '0' && !a.unnumbered && a.following[n] == 1 && !slices.Contains(a.following[1:], 0)
 }
 
 // largestOdd returns the amount up to which all may have run on, and would be nearer to the rest as thousands. It is 0 if there is none.

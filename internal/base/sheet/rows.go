@@ -110,6 +110,7 @@ func (t *Table) row(r record) (Row, error) {
 		row.Cells[i] = r.cell(place)
 	}
 	row.SaysTotal = slices.ContainsFunc(r.cells, totalLabel.MatchString)
+	row.IsTotal = row.SaysTotal && !hasAddress(r.text)
 	row.MentionsTotal = bytes.Contains(bytes.ToLower(r.text), []byte("total"))
 	t.amounts.see(r, t.delimiter)
 	t.noteShifts(r)

@@ -38,8 +38,10 @@ type Column struct {
 type Row struct {
 	Line  int
 	Cells []string
-	// SaysTotal is set if another of its cells is a word such as "Total", and MentionsTotal if one has that word among others.
+	// SaysTotal is set if one of its cells is a word such as "Total", and MentionsTotal if one has that word among others.
 	SaysTotal, MentionsTotal bool
+	// IsTotal is set if it says so and has no address, so that it can only state what the rows add up to.
+	IsTotal bool
 }
 
 // A Note says something about a line.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // open writes each @ as an address.
@@ -207,12 +205,12 @@ func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
 func TestNumberedAmountsMayVary(t *testing.T) {
 	for name, amount := range map[string]func(row int) int{
 		"all 1":          func(int) int { return 1 },
-		"falling to 1":   func(row int) int { return 201 - row },
+		"falling to 1":   func(row int) int { return max(201-row, 1) },
 		"rising from 1":  func(row int) int { return row },
 		"a 1 in between": func(row int) int { return 1 + max(row-150, 150-row) },
 	} {
 		text := "to,amount,ref\n"
-		for row := 1; row <= 200; row++ {
+		for row := 1; row <= 1000; row++ {
 			text += fmt.Sprintf("@,%d,%d\n", amount(row), row)
 		}
 		if _, err := read(text); err != nil {
@@ -238,24 +236,26 @@ func TestAnUnquoted1200AmongNumberedRowsIsDoubted(t *testing.T) {
 
 func TestANumberedRowThatIsWrittenUnlikeTheOthersIsDoubted(t *testing.T) {
 	expectRefusals(t, map[string]string{
-		numbered(5, 199) + "@,5,200,\n":                                     "may be 5,200",
-		strings.ReplaceAll(numbered(5, 199), ",", ", ") + "@, 5,200\n":      "may be 5,200",
-		strings.ReplaceAll(numbered(5, 199), ",5,", `,"5",`) + "@,5,200\n":  "may be 5,200",
-		strings.ReplaceAll(numbered(5, 199), ",5,", ",5.00,") + "@,5,200\n": "may be 5,200",
+		strings.Replace(numbered(5, 1000), ",200\n", ",200,\n", 1):                                      "may be 5,200",
+		strings.Replace(strings.ReplaceAll(numbered(5, 1000), ",", ", "), "5, 200\n", "5,200\n", 1):     "may be 5,200",
+		strings.Replace(strings.ReplaceAll(numbered(5, 1000), ",5,", `,"5",`), `"5",200`, "5,200", 1):   "may be 5,200",
+		strings.Replace(strings.ReplaceAll(numbered(5, 1000), ",5,", ",5.00,"), "5.00,200", "5,200", 1): "may be 5,200",
+		strings.Replace(numbered(500, 1000), ",500,200\n", ",1,200\n", 1):                               "may be 1,200",
 	})
-	for _, text := range []string{numbered(5, 199) + "@,5,200,rent\n", strings.ReplaceAll(numbered(5, 200), "\n", ",\n"), strings.ReplaceAll(numbered(5, 200), ",", ", ")} {
+	for _, text := range []string{strings.Replace(numbered(5, 1000), ",200\n", ",200,rent\n", 1), strings.ReplaceAll(numbered(5, 1000), "\n", ",\n"), strings.ReplaceAll(numbered(5, 200), ",", ", ")} {
 		if _, err := read(text); err != nil {
 			t.Errorf("%.60q gave %v", text, err)
 		}
 	}
 }
 
-func TestOpenAnUnnumberedRowCanPassForANumberedOne(t *testing.T) {
-	var wrong error
-	if _, err := read(numbered(5, 199) + "@,5,200\n"); err == nil {
-		wrong = errors.New("5,200 with no number is read as 5, in a file that is byte for byte 200 numbered rows of 5")
-	}
-	openbug.Expect(t, wrong)
+func TestAnAmountWithTwoReadingsIsNeverGuessed(t *testing.T) {
+	expectRefusals(t, map[string]string{
+		numbered(5, 199) + "@,5,200\n":                                  "may be 5,200",
+		strings.Replace(numbered(5, 199), ",note", "", 1) + "@,5,200\n": "may be 5,200",
+		"to,amount,ref\n@,1,234\n@,2,567\n":                             "may be 2,567",
+		"to,amount,ref\n@,250,101\n":                                    "may be 250,101",
+	})
 }
 
 func TestAFileThatIsCutOffInItsLastAmountIsDoubted(t *testing.T) {
@@ -375,7 +375,7 @@ func TestTwoColumnsThatCouldBothBeTheOneAreRefused(t *testing.T) {
 	}
 }
 
-func TestARowThatFillsItsHeaderIsReadAsItIsWritten(t *testing.T) {
+func TestARowThatFillsItsHeaderIsReadAsItIsWrittenAndDoubted(t *testing.T) {
 	for text, want := range map[string]string{
 		"to,amount,ref\n@,250,101\n":                          "@:250:101 ",
 		"to,amount,ref\n@,250,101\n@,990,102\n":               "@:250:101 @:990:102 ",
@@ -386,7 +386,7 @@ func TestARowThatFillsItsHeaderIsReadAsItIsWritten(t *testing.T) {
 		"to,amount,ref,note\n@,250,101,\n@,1990,102,rent\n":   "@:250:101 @:1990:102 ",
 		"to,amount,ref,hours\n@,250,101,160\n@,990,102,152\n": "@:250:101 @:990:102 ",
 	} {
-		if got, err := read(text); got != want || err != nil {
+		if got, err := read(text); got != want || err == nil || !strings.Contains(err.Error(), "but may be") {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
 	}

@@ -17,6 +17,9 @@ func (w *world) inspect() {
 		barredAt, barred := w.barred[c.signer]
 		check(!debts[c.debt], "a debt was paid twice")
 		check(!cancelled, "a debt was paid after a final cancel")
+		for _, e := range w.excluded {
+			check(!e.covers(c.id) || slices.Contains(e.rows, c.row), "a row paid after a command that excluded it had succeeded")
+		}
 		check(!barred || i < barredAt, "a key paid after its end was final")
 		if debts[c.debt] = true; c.to == "thief" {
 			stolen += c.amount

@@ -83,11 +83,14 @@ func payrollStory(w *world) {
 		second.rows = append(second.rows, row{"wages d", "al", 1})
 	}
 	jobs := []job{w.pay(first, controller), w.pay(second, controller), w.pay(first, controller), w.pay(second, controller), w.pay(one("own", 0), controller)}
-	w.run(append(jobs, w.some(w.rest(first, controller), w.rest(second, controller), w.cancel(first, controller))...), 200)
+	again, third := pick(w, first, second), first
+	again.id, third.rows = "wages/rest", append(slices.Clone(first.rows), row{"wages e", "zed", 1})
+	w.run(append(jobs, w.some(w.rest(first), w.rest(second), w.rest(third), w.rest(again), w.cancelLine(pick(w, first, again).id))...), 400)
 	for _, o := range []order{first, second} {
 		w.finish(w.pay(o, controller))
-		w.finish(w.rest(o, controller))
+		w.finish(w.rest(o))
 	}
+	w.finish(w.rest(again))
 }
 
 func grantsStory(w *world) {
@@ -152,7 +155,7 @@ var stories = map[string]struct {
 }{
 	"orders":  {ordersStory, []string{"paid", "cancelled", "replayed"}},
 	"dates":   {datesStory, []string{"paid", "cancelled", "taken", "migrate first"}},
-	"payroll": {payrollStory, []string{"paid", "cancelled", "other terms"}},
+	"payroll": {payrollStory, []string{"paid", "cancelled", "other terms", "corrected", "nothing is left", "the line is cancelled"}},
 	"grants":  {grantsStory, []string{"paid", "replayed", "replaced"}},
 	"old":     {oldStory, []string{"paid", "cancelled", "old", "migrated"}},
 }
@@ -210,6 +213,10 @@ func TestEachRuleOfTheWalletIsNeeded(t *testing.T) {
 		"proofs that are not anchored":                       "orders",
 		"since raised to a caller's date":                    "dates",
 		"the rest before the cancel is final":                "payroll",
+		"a cancel of one name":                               "payroll",
+		"a correction of what has not begun":                 "payroll",
+		"a correction that passes over cancelled names":      "payroll",
+		"a correction that leaves its name open":             "payroll",
 		"no search for an old payroll":                       "old",
 		"a migration that believes the book":                 "old",
 		"a migration that ends before its imports are final": "old",

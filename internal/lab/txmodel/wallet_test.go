@@ -128,7 +128,7 @@ func lastingVerdict(record tx.Order, o order) string {
 		return ""
 	case record.State == tx.Cancelled || record.Terms == tx.Terms{}:
 		return record.State.String()
-	case record.Terms != o.terms():
+	case o.rows != nil && record.Terms != o.terms():
 		return "other terms"
 	}
 	return "paid"
@@ -169,24 +169,6 @@ func (w *world) pay(o order, who signer) job {
 
 func (w *world) cancel(o order, who signer) job {
 	return func(wait func()) { w.settle(wait, o, who, true, false) }
-}
-
-// rest cancels a payroll, and pays the rows of a corrected sheet that it has not paid.
-func (w *world) rest(o order, who signer) job {
-	return func(wait func()) {
-		v := w.settle(wait, o, who, true, w.weak == "the rest before the cancel is final")
-		left := slices.Clone(o.rows)
-		for _, c := range v.credits {
-			if at := slices.Index(left, c.row); c.id == o.id && at < 0 {
-				return
-			} else if c.id == o.id {
-				left = slices.Delete(left, at, at+1)
-			}
-		}
-		if len(left) > 0 {
-			w.pay(order{id: o.id + "/rest", rows: left, sheet: true}, who)(wait)
-		}
-	}
 }
 
 // change makes or ends grants, or replaces the controller. Once that is final, a signer that it names may pay no more.

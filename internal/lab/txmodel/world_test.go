@@ -38,6 +38,7 @@ type world struct {
 	// These are what devices have told their users. barred has how many credits there were when a key's end was final.
 	paid, cancelled map[[2]string]row
 	barred          map[signer]int
+	excluded        []exclusion
 
 	seen map[string]int
 	log  []string

@@ -103,6 +103,18 @@ export const former: Stories = {
     await s.paid("1,2,3");
   },
 
+  async "a correction pays no debt of an earlier release again"(s) {
+    const debt = order(100);
+    await s.enter(s.plainly(debt));
+    await s.migrate([debt]);
+    await fails(s.wallet.rest({ name: debt.key, rows: [{ to, amount: 100n }] }), /^OldOrder/);
+    const payroll = { name: "june", rows: [{ to, amount: 5n }] };
+    await s.wallet.payPayroll(payroll);
+    // Its book turns up, and may have paid the row that is added.
+    await s.migrate([], [formerPayrollKeyOf(payer, "june", 0n)]);
+    await fails(s.wallet.rest({ ...payroll, rows: [...payroll.rows, { to, amount: 6n }] }), /^OldOrder/);
+  },
+
   async "an old payroll whose name was signed as it was given does not pay again"(s) {
     await s.migrate(
       [],

@@ -115,7 +115,7 @@ export const payrolls: Stories = {
     same((await s.open().cancelPayroll({ name: "wages" })).paid.length, "0");
     await s.enter(...others);
     await fails(s.wallet.payPayroll(large()), /^Cancelled/);
-    same([await total(s), s.cluster.ledger.head.balance], "1000,97999");
+    same([await total(s), s.cluster.ledger.head.balance], "1000,97998");
   },
 
   async "a correction pays each row once, however often it is run and under whichever name"(s) {
@@ -127,13 +127,51 @@ export const payrolls: Stories = {
     await s.enter(...others);
     await begin(s, rest);
     same((await s.open().rest(corrected)).name, "wages/rest");
-    await fails(s.open().rest(large(2200)), /^PayrollChanged/);
-    same((await s.open().rest(corrected)).name, "wages/rest/rest");
+    await fails(s.open().rest(large(2200)), /^(PayrollChanged|Corrected)/);
+    await fails(s.open().rest(large(4001)), /^Corrected.*"wages\/rest"/);
     const last = await s.open().rest(large(4001, "wages/rest"));
     same([last.name, last.rows.length], "wages/rest/rest,2001");
     await s.wallet.payPayroll(last);
-    same((await s.wallet.payPayroll(await s.open().rest(large(4001)))).earlier, "true");
+    same((await s.wallet.payPayroll(await s.open().rest(large(4001, "wages/rest")))).earlier, "true");
+    await fails(s.open().rest(corrected), /^Corrected.*"wages\/rest\/rest"/);
     same(await total(s), "4001");
+    const { state, paid, corrections, correcting } = await s.open().preview(large());
+    same([state, count(paid), corrections, correcting], "cancelled,2500,wages/rest,wages/rest/rest,false");
+  },
+
+  async "a correction on its way pays nothing after a cancel of either name, however often it is repeated"(s) {
+    for (const [name, cancelled] of [
+      ["may", "may"],
+      ["june", "june/rest"],
+    ] as const) {
+      await s.wallet.payPayroll({ ...sheet(1), name });
+      const correct = async (options = {}) => s.open().payPayroll(await s.open().rest({ ...sheet(1, 5), name }), options);
+      const late = await s.lost(correct);
+      await s.open().cancelPayroll({ name: cancelled });
+      await s.enter(...late);
+      await fails(correct(), /^Cancelled/);
+      await fails(s.open().rest({ ...sheet(1, 5), name: `${name}/rest` }), /^NoOrder/);
+    }
+    await s.paid("1,0,1,0");
+  },
+
+  async "a correction that leaves no row stops an earlier one"(s) {
+    await s.wallet.payPayroll(sheet(1));
+    const wrong = await s.wallet.rest(sheet(1, 5));
+    const late = await s.lost((options) => s.wallet.payPayroll(wrong, options));
+    same((await s.open().rest(sheet(1))).rows.length, "0");
+    await s.enter(...late);
+    await s.paid("1,0");
+  },
+
+  async "a cancel ends a correction that has begun"(s) {
+    await begin(s);
+    const others = await begin(s, await s.open().rest(large(4000)));
+    const { corrections, correcting } = await s.open().cancelPayroll({ name: "wages" });
+    same([corrections, correcting], "wages/rest,false");
+    await s.enter(...others);
+    await fails(s.wallet.payPayroll(await s.open().rest(large(4000, "wages/rest"))), /^Cancelled/);
+    same(await total(s), "2000");
   },
 
   async "a correction keeps a row that has paid, and one of two equal rows pays no third time"(s) {

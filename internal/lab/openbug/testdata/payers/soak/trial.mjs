@@ -131,7 +131,8 @@ await Promise.all(keys.flatMap(key => [async () => {
     await payroll(p, 'go', 'payroll', p.rows);
     for (let tries = 3; tries--;) { // a row that has paid before its change must be put back
       const paid = new Map((await paidRows(key)).map(row => [row.reference, row])), error = await payroll(p, pick(today), 'rest', p.sheets.at(-1).map(row => paid.get(row.reference) ?? row));
-      if (!error || /no row of a payroll|NoOrder/.test(error)) break; else if (!tries || !/put that row back|PayrollChanged/.test(error)) await ends(p.id, error);
+      const latest = /paid rows as "(.*?)"/.exec(error);
+      if (latest) { p.id = latest[1]; tries++; } else if (!error || /no row of a payroll|NoOrder/.test(error)) break; else if (!tries || !/put that row back|PayrollChanged/.test(error)) await ends(p.id, error);
     }
   }
 }].map(f => f())));
