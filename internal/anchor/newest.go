@@ -20,7 +20,7 @@ func (l *Log) Newest() *Newest {
 	if proof == nil {
 		return nil
 	}
-	return &Newest{*proof, membersOf(l.SetAt(block.SetCursor))}
+	return &Newest{*proof, MembersOf(l.SetAt(block.SetCursor))}
 }
 
 // Set returns the signers, if the entry's signature covers them.
@@ -49,7 +49,7 @@ func (l *Log) LastReset() *Reset {
 	if opening.ForkBlock == nil {
 		return nil
 	}
-	return &Reset{opening, terms.Block, membersOf(l.SetAt(terms.Block.SetCursor))}
+	return &Reset{opening, terms.Block, MembersOf(l.SetAt(terms.Block.SetCursor))}
 }
 
 // Set returns the signers, if the entry's signature covers them.

@@ -57,9 +57,10 @@ func (l *Log) Terms(cursor uint64) *Terms {
 }
 
 // ListValidators fills in Validators from Set.
-func (t *Terms) ListValidators() { t.Validators = membersOf(t.Set) }
+func (t *Terms) ListValidators() { t.Validators = MembersOf(t.Set) }
 
-func membersOf(set *chain.Set) (members []Member) {
+// MembersOf is the reverse of SetOf.
+func MembersOf(set *chain.Set) (members []Member) {
 	for _, v := range set.Members() {
 		members = append(members, Member{v.Key, v.Stake})
 	}

@@ -85,11 +85,19 @@ func (c *signerRun) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	cfg := signerlink.ServerConfig{Key: s.Key, ChainID: s.Genesis.ChainID(), Allows: s.Allows, PartnerOf: s.PartnerOf, Log: log}
+	cfg := signerlink.ServerConfig{Key: s.Key, Genesis: s.Genesis, Allows: s.Allows, PartnerOf: s.PartnerOf, Log: log}
 	cfg.Standbys, cfg.WantsHandover, cfg.HandedOver = s.Config.Standby, s.WantsHandover, s.EndHandover
 	if cfg.Dir, cfg.Memory, err = s.OpenRecord(); err != nil {
 		return err
 	}
+	revived, err := s.RecallDenials()
+	if err != nil {
+		return err
+	}
+	for _, node := range revived {
+		log.Warn("the home allowed a node that had been denied, so it is denied again; 'kestrel signer allow' lets it in", "node", node)
+	}
+	go s.RememberDenials(ctx, func(err error) { log.Warn("a denial may not outlast a restore of the home", "cause", err) })
 	if cfg.NeverRestored, err = s.Declared(); err != nil {
 		log.Warn("a power cut of node and signer may cost a reset; see 'kestrel signer declare'", "cause", err)
 	}
@@ -97,7 +105,7 @@ func (c *signerRun) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen in %s: %w", s.Path(home.SignerConfigFile), err)
 	}
-	log.Info("signer starting", "key", s.Public, "chain", cfg.ChainID, "listen", listener.Addr().String(), "never_restored", cfg.NeverRestored, "standby", cfg.Standbys)
+	log.Info("signer starting", "key", s.Public, "chain", s.Genesis.ChainID(), "listen", listener.Addr().String(), "never_restored", cfg.NeverRestored, "standby", cfg.Standbys)
 	return signerlink.Serve(ctx, listener, cfg)
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/archives"
@@ -104,8 +105,16 @@ func (r *Replica) openSigner() (err error) {
 	}
 	r.signing = signer.NewQueue(signer.QueueConfig{
 		Signer: own, Lease: r.cfg.Lease, Jobs: r.basis.Jobs, Start: r.cfg.Env.Run, Clock: r.basis.Clock, Log: r.basis.Log, Fork: r.basis.Fork,
+		Sight: r.sight,
 	})
 	return nil
+}
+
+func (r *Replica) sight() *signer.Sight {
+	if !r.basis.Anchor.Allows(release.Horizons) {
+		return nil
+	}
+	return signer.SightOf(r.basis.Anchor, r.basis.Chain.HeadCert())
 }
 
 func (r *Replica) borneOutTime() chain.Time {

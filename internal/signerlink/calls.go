@@ -24,7 +24,7 @@ const (
 // refusals are those that a node tells apart.
 var refusals = map[int]error{
 	http.StatusConflict: signer.ErrStale, http.StatusLocked: signer.ErrHeld, http.StatusUnprocessableEntity: signer.ErrRefused,
-	http.StatusTooEarly: signer.ErrStandBy, http.StatusPreconditionRequired: signer.ErrDue,
+	http.StatusTooEarly: signer.ErrStandBy, http.StatusPreconditionRequired: signer.ErrDue, http.StatusPreconditionFailed: signer.ErrUnseen,
 }
 
 type statementsCall struct {

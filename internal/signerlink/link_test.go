@@ -21,7 +21,11 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-var validator, node, chainID = keys.TestWallet("validator", 0), keys.TestWallet("node", 0), chain.Hash{1}
+var (
+	validator, node = keys.TestWallet("validator", 0), keys.TestWallet("node", 0)
+	genesis         = &chain.Genesis{Name: "link"}
+	chainID         = genesis.ChainID()
+)
 
 type rig struct {
 	client *Client
@@ -36,7 +40,7 @@ func serve(t testing.TB, dir disk.Dir) *rig {
 	go func() {
 		defer close(r.ended)
 		r.ended <- Serve(ctx, listener, ServerConfig{
-			Key: validator, ChainID: chainID, Dir: dir, Memory: disk.NewMemory(), Log: slog.New(slog.DiscardHandler),
+			Key: validator, Genesis: genesis, Dir: dir, Memory: disk.NewMemory(), Log: slog.New(slog.DiscardHandler),
 			Allows: func(key chain.Key) bool { return key == node.Public() && !r.denied.Load() },
 		})
 	}()

@@ -25,7 +25,7 @@ import (
 // ServerConfig is what a signer's process is built from.
 type ServerConfig struct {
 	Key     *keys.Private
-	ChainID chain.Hash
+	Genesis *chain.Genesis
 	// These are as in signer.KeeperConfig.
 	Dir, Memory             disk.Dir
 	NeverRestored, Standbys bool
@@ -55,7 +55,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg ServerConfig) error {
 	defer listener.Close()
 	keeper, err := signer.OpenKeeper(signer.KeeperConfig{
-		Dir: cfg.Dir, Memory: cfg.Memory, ChainID: cfg.ChainID, Key: cfg.Key, NeverRestored: cfg.NeverRestored, Standbys: cfg.Standbys,
+		Dir: cfg.Dir, Memory: cfg.Memory, Genesis: cfg.Genesis, Key: cfg.Key, Verifier: keys.Verifier{}, NeverRestored: cfg.NeverRestored, Standbys: cfg.Standbys,
 	}, 0)
 	if err != nil {
 		return err

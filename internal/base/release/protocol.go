@@ -58,6 +58,8 @@ const (
 	Suspensions Protocol = 8
 	// Closings end a chain whose money has stood still, and let the anchor pay out its escrow. Forced withdrawals come with them.
 	Closings Protocol = 8
+	// Horizons keep a signer near the chain that its node has shown it. An earlier build's node shows none, and would be refused.
+	Horizons Protocol = 9
 
 	newest Protocol = 9
 )

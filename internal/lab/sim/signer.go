@@ -71,7 +71,7 @@ func (s *signerMachine) call(do func() error) (err error) {
 	}
 	if s.keeper == nil {
 		s.keeper, err = signer.OpenKeeper(signer.KeeperConfig{
-			Dir: s.disk, Memory: s.memory, ChainID: w.chainID, Key: s, NeverRestored: w.plan.neverRestored, Standbys: s.standbys,
+			Dir: s.disk, Memory: s.memory, Genesis: w.genesis, Key: s, Verifier: w.verifier(), NeverRestored: w.plan.neverRestored, Standbys: s.standbys,
 		}, w.now)
 		w.must(err)
 		s.disk.SetHook(func(disk.Op, string) error { return s.fuse.burn() })

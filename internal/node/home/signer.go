@@ -158,18 +158,10 @@ func (s *Signer) Allow(node chain.Key) error {
 	if node.Forgeable() {
 		return errors.New("anyone can sign for that key")
 	}
-	if err := disk.MakeFolder(s.Path(allowedDir), 0o700); err != nil {
+	if err := errors.Join(s.markDenial(node, false), disk.MakeFolder(s.Path(allowedDir), 0o700)); err != nil {
 		return err
 	}
 	return wholefile.WriteBytes(s.allowance(node), 0o600, nil)
-}
-
-// Deny takes that back.
-func (s *Signer) Deny(node chain.Key) error {
-	if !s.Allows(node) {
-		return fmt.Errorf("%s is not among the keys in %s", node, s.Path(allowedDir))
-	}
-	return errors.Join(os.Remove(s.allowance(node)), wholefile.SyncFolder(s.Path(allowedDir)))
 }
 
 // WantsHandover reports a wish that is still open. One that a killed command has left behind lapses.

@@ -98,7 +98,7 @@ func (n *Node) createSigner(move Move) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkUnused(); err != nil {
+	if err := s.checkUnused(move); err != nil {
 		return nil, err
 	}
 	key, err := keyfile.MarshalSealed(s.Path(KeyFile), n.Key, move.Passphrase)
@@ -114,9 +114,17 @@ func (n *Node) createSigner(move Move) (*Signer, error) {
 	return s, wholefile.WriteBytes(s.Path(KeyFile), 0o600, key)
 }
 
-// checkUnused passes a folder with no key, and the home that an earlier try made for this one.
-func (s *Signer) checkUnused() error {
-	if there, err := keyfile.Public(s.Path(KeyFile)); errors.Is(err, fs.ErrNotExist) || (there == s.Public && IsSigner(s.Dir)) {
+// checkUnused passes a folder with no key, and the home that an earlier try made for this one, until a signer has run there.
+func (s *Signer) checkUnused(move Move) error {
+	there, err := keyfile.Public(s.Path(KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := os.Stat(s.Path(SignerDir)); there == s.Public && IsSigner(s.Dir) && errors.Is(err, fs.ErrNotExist) {
+		_, err := keyfile.Open(s.Path(KeyFile), func() (string, error) { return move.Passphrase, nil })
+		if err != nil {
+			return fmt.Errorf("%s already holds this key, under another passphrase: %w", s.Dir, err)
+		}
 		return nil
 	}
 	return fmt.Errorf("%s already holds a key; choose a new folder", s.Dir)

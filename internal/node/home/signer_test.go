@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/keyfile"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/keys"
 )
@@ -102,8 +104,73 @@ func TestADeclarationPassesToNoCopyAndCoversNoDoubtfulRecord(t *testing.T) {
 	record, memory, err := s.OpenRecord()
 	must.Pass(t, err)
 	t.Cleanup(func() { _ = memory.Remove(signer.KeepersWitnessName(s.Genesis.ChainID(), s.Public)) })
-	beforeReboot := must.Get(signer.OpenKeeper(signer.KeeperConfig{Dir: record, Memory: disk.NewMemory(), ChainID: s.Genesis.ChainID(), Key: key}, 0))
+	beforeReboot := must.Get(signer.OpenKeeper(signer.KeeperConfig{Dir: record, Memory: disk.NewMemory(), Genesis: s.Genesis, Key: key}, 0))
 	defer beforeReboot.Close()
 	must.Get(beforeReboot.Lease(0, signer.Application{}))
 	expectError(t, s.Declare(), "no old copy")
+}
+
+func TestAMoveLeavesAWorkingSignerAsItIs(t *testing.T) {
+	dir, key, move := nodeToMove(t)
+	move.Passphrase = "open sesame"
+	s := must.Get(MoveKey(dir, move))
+	sealed := must.Get(os.ReadFile(s.Path(KeyFile)))
+	must.Pass(t, WriteKey(filepath.Join(dir, KeyFile), key))
+	_, err := MoveKey(dir, Move{Dir: move.Dir, Listen: move.Listen, Address: move.Address})
+	expectError(t, err, "under another passphrase")
+	must.Pass(t, must.Get(s.LockRecord()).Close())
+	_, err = MoveKey(dir, move)
+	expectError(t, err, "choose a new folder")
+	if !slices.Equal(sealed, must.Get(os.ReadFile(s.Path(KeyFile)))) {
+		t.Error("the key's file has changed")
+	}
+}
+
+// deniedAfterCopies returns a signer that has denied its node, and copies of its home from before that.
+func deniedAfterCopies(t *testing.T, copies int) (s *Signer, node chain.Key, old []*Signer) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the witness needs Linux")
+	}
+	dir, _, move := nodeToMove(t)
+	s, node = must.Get(MoveKey(dir, move)), must.Get(LoadNode(dir)).Key.Public()
+	for range copies {
+		copied := *s
+		copied.Dir, old = t.TempDir(), append(old, &copied)
+		must.Pass(t, os.CopyFS(copied.Dir, os.DirFS(s.Dir)))
+	}
+	must.Pass(t, s.Deny(node))
+	t.Cleanup(func() { reboot(t, s, node) })
+	return s, node, old
+}
+
+func reboot(t *testing.T, s *Signer, node chain.Key) {
+	_, memory, err := s.readDenials()
+	must.Pass(t, errors.Join(err, memory.mark(node, false)))
+}
+
+func allowsAtStart(s *Signer, node chain.Key) bool {
+	must.Get(s.RecallDenials())
+	return s.Allows(node)
+}
+
+func TestADenialOutlastsAnOldDisk(t *testing.T) {
+	s, node, old := deniedAfterCopies(t, 2)
+	if allowsAtStart(old[0], node) {
+		t.Error("an old disk lets the node in")
+	}
+	if reboot(t, s, node); allowsAtStart(s, node) || allowsAtStart(old[1], node) {
+		t.Error("an old disk lets the node in, some time after a reboot")
+	}
+	if must.Pass(t, s.Allow(node)); !allowsAtStart(s, node) {
+		t.Error("the node can't be allowed again")
+	}
+}
+
+func TestOpenADenialIsLostWithBothDiskAndMemory(t *testing.T) {
+	s, node, old := deniedAfterCopies(t, 1)
+	var wrong error
+	if reboot(t, s, node); allowsAtStart(old[0], node) {
+		wrong = errors.New("a signer that reboots from an old disk lets a denied node in")
+	}
+	openbug.Expect(t, wrong)
 }

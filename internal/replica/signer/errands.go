@@ -18,6 +18,7 @@ type errand struct {
 	// fork is the node's as the write sets out.
 	fork             chain.Fork
 	write            Write
+	sight            *Sight
 	saved, confirmed bool
 	signature        chain.Signature
 	// retryAt is 0 unless the last call failed.
@@ -34,6 +35,8 @@ type errands struct {
 	// confirmedOn is the fork of the last write that the signer took. onceConfirmed waits for one of the present fork.
 	confirmedOn   chain.Fork
 	onceConfirmed func()
+	// shown is where the last write with a sight was to sign, or nil.
+	shown *chain.Position
 }
 
 func (e *errands) add(request *Request, done func(chain.Vote)) {
@@ -57,6 +60,9 @@ func (e *errands) next() {
 	}
 	it := e.waiting[0]
 	e.current, e.waiting, it.fork = it, e.waiting[1:], e.Fork()
+	if r := it.request; r != nil && (e.shown == nil || e.shown.Fork != r.Ballot.Fork || r.Ballot.Height >= e.shown.Height+Lead/2) {
+		e.show(it)
+	}
 	e.gauge.Begin()
 	var refusal error
 	e.update(func(own *Signer) (err error) {
@@ -83,8 +89,11 @@ func (e *errands) next() {
 	})
 }
 
+func (e *errands) show(it *errand) { it.sight, e.shown = e.Sight(), &it.request.Ballot.Position }
+
 func (e *errands) call(it *errand) {
 	e.Start(jobs.Ballots, func() func() {
+		it.write.Sight = it.sight
 		signature, err := e.Lease.write(it.write)
 		return func() {
 			if err != nil {
@@ -122,7 +131,9 @@ func (e *errands) step() {
 	if failure := e.Lease.Failure(); errors.Is(failure, ErrStale) {
 		e.Jobs.Fail(failure)
 	} else if it := e.current; it != nil && it.retryAt != 0 && e.Clock.Reached(it.retryAt) {
-		it.retryAt = 0
+		if it.retryAt = 0; it.request != nil {
+			e.show(it)
+		}
 		e.call(it)
 	} else if it == nil && !e.Confirmed() {
 		e.add(nil, nil)

@@ -21,8 +21,9 @@ const (
 type KeeperConfig struct {
 	// Memory must outlive the process, and must not go back when a disk is restored.
 	Dir, Memory disk.Dir
-	ChainID     chain.Hash
+	Genesis     *chain.Genesis
 	Key         chain.Signer
+	Verifier    chain.Verifier
 	// NeverRestored is the operator's word that Dir is never an old copy.
 	NeverRestored bool
 	// Standbys lets a node take over on the signer's word alone.
@@ -43,14 +44,22 @@ type Keeper struct {
 	roll chain.Hash
 	dir  disk.Dir
 
+	genesis  *chain.Genesis
+	verifier chain.Verifier
+	horizon  *horizon
+
 	// HandOver is the operator's wish that a standby take over now.
 	HandOver bool
 }
 
 // OpenKeeper loads the record, and writes nothing.
 func OpenKeeper(cfg KeeperConfig, now chain.Time) (*Keeper, error) {
-	o := owner{cfg.ChainID, cfg.Key.Public()}
+	o := owner{cfg.Genesis.ChainID(), cfg.Key.Public()}
 	roll, err := readRoll(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	seen, err := readHorizon(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +67,10 @@ func OpenKeeper(cfg KeeperConfig, now chain.Time) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Keeper{book: b, roll: roll, dir: cfg.Dir, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now}}, nil
+	return &Keeper{
+		book: b, roll: roll, dir: cfg.Dir, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now},
+		genesis: cfg.Genesis, verifier: cfg.Verifier, horizon: seen,
+	}, nil
 }
 
 // sound reports that the record is the newest, by the word of this machine alone.
@@ -92,6 +104,9 @@ func (k *Keeper) Lease(now chain.Time, a Application) (grant Grant, err error) {
 // a machine that is restored with its memory vouches for an old one.
 func (k *Keeper) judge(a Application) Record {
 	own := k.record
+	if !agree(own, a.Copy) && !k.horizon.covers(own) {
+		own = k.horizon.clamped(own) // the node that said so is gone, and may have been a thief
+	}
 	next := a.Copy.covering(own)
 	next.Displaced = own.Displaced
 	if !agree(own, a.Copy) || k.said == Denied || a.Witness == Denied || (!k.sound() && a.Witness != Vouched) {
@@ -120,6 +135,12 @@ func (k *Keeper) renamed(r Record) Record {
 func (k *Keeper) Write(now chain.Time, w Write) (signature chain.Signature, err error) {
 	if err := k.Confirm(now, Digests{Confirmed: w.Builds, Sent: w.Digest, Unwell: true, Holds: w.Holds}); err != nil {
 		return signature, err
+	}
+	if err := k.look(w.Sight); err != nil {
+		return signature, err
+	}
+	if r := w.Request; r != nil && !k.horizon.reaches(r.Ballot.Fork, r.Ballot.Height) {
+		return signature, fmt.Errorf("%w: %s", ErrUnseen, r.Ballot.Position)
 	}
 	next, err := k.record.written(w)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/slow"
 )
 
-var errCut = errors.New("cut off")
+var errCut, genesis = errors.New("cut off"), &chain.Genesis{Name: "pair"}
 
 // A machine is a node's or a signer's. Its process is nil while it is off.
 type machine struct {
@@ -33,11 +33,11 @@ func (m *machine) snapshot() *machine {
 		return &b
 	}
 	if l := m.lease; l != nil {
-		s.lease = &Lease{own: &Signer{book: reopen(*l.own.book, WitnessName(chain.Hash{1}, key.Public()))}, calls: l.calls, known: l.known, granted: true}
+		s.lease = &Lease{own: &Signer{book: reopen(*l.own.book, WitnessName(genesis.ChainID(), key.Public()))}, calls: l.calls, known: l.known, granted: true}
 	}
 	if m.keeper != nil {
 		s.keeper = new(*m.keeper)
-		s.keeper.book = reopen(*m.keeper.book, KeepersWitnessName(chain.Hash{1}, key.Public()))
+		s.keeper.book = reopen(*m.keeper.book, KeepersWitnessName(genesis.ChainID(), key.Public()))
 	}
 	return s
 }
@@ -78,7 +78,7 @@ func (p *pair) unique() chain.Hash { return chain.Digest("test", nil, p.dice.Uin
 func (p *pair) call(do func(*Keeper) error) error {
 	s := p.signer
 	if s.keeper == nil {
-		keeper, err := OpenKeeper(KeeperConfig{Dir: s.dir, Memory: s.memory, ChainID: chain.Hash{1}, Key: key, NeverRestored: p.neverRestored, Standbys: p.standbys}, p.now)
+		keeper, err := OpenKeeper(KeeperConfig{Dir: s.dir, Memory: s.memory, Genesis: genesis, Key: key, NeverRestored: p.neverRestored, Standbys: p.standbys}, p.now)
 		if err != nil {
 			s.kill()
 			return err
@@ -112,7 +112,7 @@ func (p *pair) Attest(known Digests, all []statement.Statement) (s []chain.Signa
 
 // start stands in for package startup: a record that is in doubt sits out all that the key has signed, under a new name.
 func (p *pair) start(n *machine) bool {
-	lease, err := OpenLease(n.dir, n.memory, chain.Hash{1}, key.Public(), p)
+	lease, err := OpenLease(n.dir, n.memory, genesis.ChainID(), key.Public(), p)
 	if err != nil {
 		return false
 	}

@@ -27,6 +27,8 @@ type Write struct {
 	Quorum []byte
 	// Holds is as in Digests.
 	Holds Holdings
+	// Sight is no part of the digest, since a write that is repeated may bring a newer one.
+	Sight *Sight `cbor:",omitempty"`
 }
 
 // digested goes by the content, since a node that is restored with its memory would repeat any counter or random number.
@@ -97,9 +99,10 @@ func (r Record) covering(other Record) Record {
 	return r
 }
 
-// firstOnLastFork assumes the worst of a local key's record, which doesn't say.
+// firstOnLastFork assumes the worst of a local key's record, which doesn't say, and of a copy whose word can't be true.
+// So First is never above a ballot that has been signed, or may yet be.
 func (r Record) firstOnLastFork() chain.Ballot {
-	if r.First.Fork == r.Last.Fork {
+	if r.First == r.Last || (r.First.Fork == r.Last.Fork && r.First.Compare(r.Last.Position) < 0) {
 		return r.First
 	}
 	return chain.Ballot{Position: chain.Position{Fork: r.Last.Fork}}

@@ -78,7 +78,7 @@ func (k *Keeper) takeOver(a Application) Record {
 		return k.judge(a)
 	}
 	next, held := k.renamed(k.record), cmp.Or(k.held, unknownHoldings)
-	if !k.sound() || !k.record.Shared() || k.lacks(a.Copy) { // a node that recovers still answers roll calls
+	if !k.sound() || !k.record.Shared() || k.lacks(a.Copy) || !k.horizon.covers(k.record) { // a node that recovers still answers roll calls
 		next, held = k.judge(a), unknownHoldings
 	}
 	next.Inherits = next.Inherits.with(held).with(Holdings{Roll: k.roll})
