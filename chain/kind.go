@@ -54,6 +54,9 @@ func anchorsKind(nonce uint64) PaymentKind {
 // NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
 func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindStop }
 
+// BySender reports whether such a payment is of its sender's making, and not the anchor's or the ledger's.
+func (k PaymentKind) BySender() bool { return k <= KindStop || k == KindUnknown }
+
 // Credits reports whether such a payment, if it pays, gives its amount to its payee.
 func (k PaymentKind) Credits() bool {
 	return k == KindNonce || k == KindOrder || k == KindDeposit || k == KindForced

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/tx"
 )
 
 // proofsAtOnce hides the round trips of a page's proofs without crowding the node.
@@ -33,6 +34,9 @@ func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belo
 		id := p.ID(c.ChainID())
 		if listed[id] || !belongs(p) {
 			return nil, fmt.Errorf("it lists payment %s twice, or under the wrong account", id)
+		}
+		if err := tx.CheckBound(p); err != nil {
+			return nil, fmt.Errorf("it lists payment %s: %w", id, err)
 		}
 		listed[id] = true
 		var known bool

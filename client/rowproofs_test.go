@@ -87,13 +87,14 @@ func TestRowsShareTheirProofs(t *testing.T) {
 		})
 	}
 	for name, lie := range map[string]struct{ node, cause string }{
-		"a forged row":     {listing(func(rows []api.AccountPayment) { rows[second].Payment.Amount++ }), "receipts root"},
-		"reordered rows":   {listing(func(rows []api.AccountPayment) { slices.Reverse(rows[second-1 : second+1]) }), "out of its place"},
-		"a repeated row":   {listing(func(rows []api.AccountPayment) { rows[second] = rows[second-1] }), "twice"},
-		"a row unproven":   {proving(func(p *receiptproof.Proof) { p.Rows.Results = p.Rows.Results[1:] }), "does not cover"},
-		"false results":    {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "1", "2") }), "receipts root"},
-		"a forged entry":   {proving(func(p *receiptproof.Proof) { p.Anchored.Time++ }), "not signed"},
-		"a retired anchor": {thief, "its proof does not hold"},
+		"a forged row":        {listing(func(rows []api.AccountPayment) { rows[second].Payment.Amount++ }), "receipts root"},
+		"reordered rows":      {listing(func(rows []api.AccountPayment) { slices.Reverse(rows[second-1 : second+1]) }), "out of its place"},
+		"a repeated row":      {listing(func(rows []api.AccountPayment) { rows[second] = rows[second-1] }), "twice"},
+		"a blanked reference": {listing(func(rows []api.AccountPayment) { rows[second].Payment.Signature = chain.Signature{} }), "has been changed"},
+		"a row unproven":      {proving(func(p *receiptproof.Proof) { p.Rows.Results = p.Rows.Results[1:] }), "does not cover"},
+		"false results":       {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "1", "2") }), "receipts root"},
+		"a forged entry":      {proving(func(p *receiptproof.Proof) { p.Anchored.Time++ }), "not signed"},
+		"a retired anchor":    {thief, "its proof does not hold"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disbelieves(t, lie.cause, func(ctx context.Context) (any, error) { return net.Client(lie.node).History(ctx, q) })

@@ -2,6 +2,7 @@ package tx
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -222,6 +223,14 @@ func ReadTransfer(entry *chain.Payment) (Paid, bool) {
 	}
 	p := Paid{chain.Hash(entry.Signature[32:]), entry.From, entry.Nonce - chain.TransferNonce(0), Transfer{entry.To, entry.Amount, Reference(entry.Signature[:])}}
 	return p, bound(p.unbound()) == *entry
+}
+
+// CheckBound refuses a transfer or a posting whose signature's field has been changed. The entry's ID does not show that.
+func CheckBound(entry *chain.Payment) error {
+	if kind, _ := entry.Spare(); (kind == chain.SparePosting || entry.IsTransfer()) && bound(*entry) != *entry {
+		return errors.New("the entry's transaction, account or reference has been changed")
+	}
+	return nil
 }
 
 // Made reports whether the entry that lies so many places after the transaction's lead holds a transfer.

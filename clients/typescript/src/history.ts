@@ -4,6 +4,7 @@ import * as v from "valibot";
 import type { Chain } from "./chain.js";
 import { ensure } from "./errors.js";
 import { paymentID } from "./hashes.js";
+import { ensureBound } from "./kinds.js";
 import type { Node } from "./node.js";
 import { beside, type Proven } from "./proof.js";
 import { isSettled, prove } from "./receipts.js";
@@ -53,6 +54,7 @@ export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
 export type ListedRow = { id: Hex; payment: Payment; batch?: Hex; index: bigint };
 
 export async function proveListed(chain: Chain, node: Node, listed: ListedRow[], signal: AbortSignal) {
+  for (const { payment } of listed) ensureBound(payment);
   const runs = await proveRuns(chain, node, listed, signal);
   return runs.flatMap(({ first, others }) => [first, ...others.map(({ row, result }) => beside(first, row, result))]);
 }

@@ -1,6 +1,7 @@
 // What a payment's nonce and expiry say of it, and what an account's nonce says of its key: see docs/ledger-bytes.md.
 
 import { digest, hexOf } from "./digest.js";
+import { ensure } from "./errors.js";
 import { zero } from "./hashes.js";
 import { type Hex, type Holding, maxUint64, type Payment } from "./shapes.js";
 
@@ -87,6 +88,12 @@ export function postingIn(row: Payment): Posting | undefined {
   if (kindOf(row) !== "posting" || row.to !== digest("kestrel/posting/v1", [transaction, account])) return undefined;
   const [held, freed] = row.nonce % 2n ? [0n, row.amount] : [row.amount, 0n];
   return { transaction, account, fee: row.reference, held, freed };
+}
+
+/** Refuses a transfer or a posting whose signature's field has been changed. The row's ID does not show that. */
+export function ensureBound(row: Payment): void {
+  const isBound = !["transfer", "posting"].includes(kindOf(row)) || (transferIn(row) ?? postingIn(row));
+  ensure(isBound, "the entry's transaction, account or reference has been changed");
 }
 
 /** A conversion moves a key from nonces to orders. Its reference counts the nonce payments before it. */

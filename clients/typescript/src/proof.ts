@@ -18,7 +18,7 @@ import {
   voteHash,
 } from "./hashes.js";
 import { signed } from "./key.js";
-import { kindOf, namesOrder } from "./kinds.js";
+import { ensureBound, kindOf, namesOrder } from "./kinds.js";
 import { byAccount, byRival, byTable, reasons } from "./reasons.js";
 import {
   type BalanceProof,
@@ -77,6 +77,7 @@ export async function verifyProof(
   const { payment, batches, certificate, anchored, parent } = proof;
   const [batch] = batches;
   ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");
+  ensureBound(payment);
   ensure(batch, "the proof has no batch");
   const fact = verifyFact(genesis, proof, id, batch);
   const block = certificate?.header ?? anchored?.proof;
@@ -102,7 +103,7 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
   ensure([inclusion, account, orders].filter(Boolean).length === 1, oneFact);
   // Such entries share their sender and nonce with others, and no account counts them.
   ensure(
-    (inclusion && !inclusion.rival) || kindOf(payment) === "nonce" || namesOrder(payment),
+    (inclusion && !inclusion.rival) || ["nonce", "unknown"].includes(kindOf(payment)) || namesOrder(payment),
     "only its own place in a batch says anything of an entry that no sender signs",
   );
   if (account) return { status: "dropped", reason: byAccount(payment, verifyAccount(account, batch, payment.from), second) };

@@ -11,7 +11,7 @@ func (c Checker) outcome(p *Proof, id chain.Hash) (receipt chain.Receipt, err er
 	batch, in := &p.Batches[0], p.Inclusion
 	receipt = chain.Receipt{ID: id, Status: chain.StatusDropped}
 	switch {
-	case (in == nil || in.Rival != nil) && p.Payment.Kind() > chain.KindStop:
+	case (in == nil || in.Rival != nil) && !p.Payment.Kind().BySender():
 		// Such entries share their sender and nonce with others, and no account counts them.
 		err = errors.New("only its own place in a batch says anything of an entry that no sender signs")
 	case in == nil && p.Account != nil && p.Orders == nil:

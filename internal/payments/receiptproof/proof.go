@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/tx"
 )
 
 // A Proof answers GET /v1/payments/{id}/proof.
@@ -108,6 +109,9 @@ func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, 
 func (c Checker) VerifyShort(p *Proof, id chain.Hash, terms *anchor.Terms, checkAncestor func(batch, tip chain.BatchRef) error) (Verdict, error) {
 	if p.Payment.ID(c.ChainID) != id {
 		return Verdict{}, errors.New("the proof is for another payment")
+	}
+	if err := tx.CheckBound(&p.Payment); err != nil {
+		return Verdict{}, err
 	}
 	if len(p.Batches) == 0 {
 		return Verdict{}, errors.New("the proof has no batch")

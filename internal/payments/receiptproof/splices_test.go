@@ -56,6 +56,11 @@ func (s *story) tellOfSplices() {
 		s.receipt("a rival of the kind "+kind, refused, s.byInclusion(entry, twins[kind]))
 		s.receipt("the account behind the kind "+kind, refused, receiptproof.Proof{Payment: entry, Account: &account, Batches: []chain.BatchHeader{*s.tip()}})
 	}
+	for _, kind := range []string{"posting", "transfer"} {
+		blanked := s.byInclusion(ones[kind], ones[kind])
+		blanked.Payment.Signature = chain.Signature{}
+		s.receipt("a "+kind+" without what its signature's field held", refused, blanked)
+	}
 	for _, batch := range s.batches[1 : len(s.batches)-1] {
 		all = append(all, batch.Payment(0), batch.Payment(int(batch.Header.Count)-1))
 	}
