@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 const (
@@ -90,7 +91,12 @@ func (s *Service) closeIfDue() *command {
 	v.looked = s.clock.Steady()
 	if lost := s.notes.lostClosing(); lost != nil {
 		s.log.Warn("a restore has lost the closing of the chain, so the anchor logs it again")
-		return &command{Change: a.Draft(s.now(), anchor.Entry{Fact: lost.Fact}), Stage: Alone}
+		entries := []anchor.Entry{{Fact: lost.Fact}}
+		// No proof can follow, so this is the last chance for the blocks that the closing counts to be final again.
+		if block := must.Get(lost.Closing()).Block; a.Log().Takes(block) {
+			entries = slices.Insert(entries, 0, anchor.Entry{Proof: &block})
+		}
+		return &command{Change: a.Draft(s.now(), entries...), Stage: Alone}
 	}
 	standstill := a.Log().Standstill()
 	if standstill == (api.Standstill{}) || standstill.LeftMS > 0 || !a.MayFork() {

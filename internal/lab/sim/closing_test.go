@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -113,4 +114,21 @@ func TestPassingTroubleClosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Validators that read the anchor late never saw the last proofs, so they can't hand them back.
+func TestAClosingThatIsLoggedAgainKeepsItsBlockFinal(t *testing.T) {
+	t.Parallel()
+	playClosable(t, 3, 1, func(w *world, g *anchorGroup) {
+		backup := g.copyDisks()
+		g.checks.mayLoseFrom = w.anchor.authority.Log().Len()
+		each(w.nodes, func(n *node) { n.lag = time.Second })
+		w.endChain(ending{death: "all are lost"})
+		each(w.nodes, (*node).start)
+		g.restoreToSign(backup)
+		last := w.model.closing.closed.Block
+		w.within(wholeLimit, "the closing's block is final at every node", func() bool {
+			return !slices.ContainsFunc(w.nodesWhere(isMember), func(n *node) bool { return statusOf(n).FinalHeight != last.Height })
+		})
+	})
 }
