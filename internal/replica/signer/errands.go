@@ -131,7 +131,8 @@ func (e *errands) step() {
 	if failure := e.Lease.Failure(); errors.Is(failure, ErrStale) {
 		e.Jobs.Fail(failure)
 	} else if it := e.current; it != nil && it.retryAt != 0 && e.Clock.Reached(it.retryAt) {
-		if it.retryAt = 0; it.request != nil {
+		it.retryAt = 0
+		if it.request != nil {
 			e.show(it)
 		}
 		e.call(it)

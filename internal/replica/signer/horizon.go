@@ -62,8 +62,8 @@ func (h *horizon) covers(r Record) bool {
 // clamped keeps of such a record only that the key may have signed anything within reach.
 func (h *horizon) clamped(r Record) Record {
 	edge := chain.Position{Fork: h.Fork, Height: h.Height + Lead, Round: math.MaxUint32, Step: chain.Precommit}
-	clamped := Record{Digest: r.Digest, Prior: r.Prior, Displaced: r.Displaced, Marks: Marks{Inherits: r.Inherits}}
-	if clamped.Last = r.Last; !h.reaches(r.Last.Fork, r.Last.Height) {
+	clamped := Record{Last: r.Last, Digest: r.Digest, Prior: r.Prior, Displaced: r.Displaced, Marks: Marks{Inherits: r.Inherits}}
+	if !h.reaches(r.Last.Fork, r.Last.Height) {
 		clamped.Last = chain.Ballot{Position: edge}
 	}
 	return clamped.doubted()
