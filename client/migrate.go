@@ -172,16 +172,34 @@ func (w *Wallet) cutOver(ctx context.Context, view *tx.View) error {
 	return w.doApart(ctx, fmt.Sprint(migrate), tx.Step{Migrate: &migrate})
 }
 
-// doApart is Do in the controller's space, where it takes none of the payer's own IDs.
-func (w *Wallet) doApart(ctx context.Context, name string, step tx.Step) error {
+// HasMigrated reports whether a payer's migration named just this count and second. The ledger keeps only a hash of them.
+func (c *Client) HasMigrated(ctx context.Context, payer chain.Key, migrate tx.Migrate) (bool, error) {
+	s, err := c.WalletAt(Access{Account: payer}).apart(fmt.Sprint(migrate), tx.Step{Migrate: &migrate})
+	if err != nil {
+		return false, err
+	}
+	view, err := c.Records(ctx, payer, s.envelope.Key())
+	if err != nil {
+		return false, err
+	}
+	record, err := view.Order(s.envelope.Key())
+	return record.State == tx.Done && record.Terms == s.terms, err
+}
+
+// apart returns an order in the controller's space, where it takes none of the payer's own IDs.
+func (w *Wallet) apart(name string, step tx.Step) (*subject, error) {
 	s, err := lasting(w.base, fmt.Sprintf("migration %x", sha256.Sum256([]byte(name))))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.envelope.Space = tx.ControllersSpace
-	if err := s.setSteps([]tx.Step{step}); err != nil {
-		return err
+	return s, s.setSteps([]tx.Step{step})
+}
+
+func (w *Wallet) doApart(ctx context.Context, name string, step tx.Step) error {
+	s, err := w.apart(name, step)
+	if err == nil {
+		_, err = w.errand(s, s.steps).carryOut(ctx)
 	}
-	_, err = w.errand(s, s.steps).carryOut(ctx)
 	return err
 }

@@ -71,6 +71,9 @@ func (c *walletMigrateCommand) migrate(ctx context.Context, m *migrate.Migration
 		if untold := int(f.Lacking) + f.Unowned; f.Needed && untold > 0 {
 			fmt.Fprintf(os.Stderr, "On your word, it goes on without knowing the debts of %s.\n", counted(untold, "payment"))
 		}
+		if f.Needed && f.Unexplained > 0 {
+			fmt.Fprintf(os.Stderr, "No book or node explains %s. An ID that this release has paid or cancelled with a date may be among them, and then pays no more.\n", counted(f.Unexplained, "record"))
+		}
 	}
 	err = m.Run(ctx, p.Wallet)
 	return found, err

@@ -310,6 +310,54 @@ func TestAMigrationCountsDatedTransactionsAndImportsNone(t *testing.T) {
 	s.hasFinal(payee, 1014)
 }
 
+// bookOf writes an exported book with some orders and records.
+func (s shell) bookOf(net *devnettest.Net, orders, records string) (flag string) {
+	s.write("book.json", fmt.Sprintf(`{"format": "kestrel-book-export/1", "chain": %q, "account": %q, "orders": [%s], "records": [%s]}`, net.Genesis.ChainID(), s.key().Public(), orders, records))
+	return " --book book.json"
+}
+
+func TestAMigrationImportsNothingThatItNeedNot(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}, BlockInterval: 200 * time.Millisecond, Wallets: 10})
+	sent := func(id, payee string) string {
+		return fmt.Sprintf(`{"id": %q, "to": %q, "amount": "700", "reference": "0", "state": "open"}`, id, strings.ToLower(payee))
+	}
+	t.Run("when it is repeated after later payments were pruned", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 0)
+		oldPayroll(t, net, s, payee, "june")
+		book := s.bookOf(net, sent("invoice-2", payee), "")
+		s.says("wallet migrate" + book)
+		s.says("wallet pay " + payee + " 3 --id invoice-3")
+		s.says("wallet migrate"+book+pruned(t, net.URLs[0]), "needs no migration")
+		s.says("wallet pay "+payee+" 700 --id invoice-2", "FINAL")
+	})
+	t.Run("for a late book, on no evidence", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 1)
+		s.says("wallet pay " + payee + " 3 --id invoice-3")
+		line := "wallet migrate" + s.bookOf(net, sent("owed", payee), "") + pruned(t, net.URLs[0])
+		s.fails(line, "1 of the books' orders may have paid", "archive")
+		s.says("wallet pay "+payee+" 700 --id owed", "FINAL")
+		s.bookOf(net, sent("barred", payee), "")
+		s.says(line + " --trust-book")
+		s.fails("wallet pay "+payee+" 700 --id barred", "before its key migrated")
+	})
+	t.Run("for a stamp that a book has copied", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 2)
+		oldPayroll(t, net, s, payee, "june")
+		placed := time.Now().UTC()
+		s.says("wallet cancel rent --no-record --placed " + placed.Format(time.RFC3339))
+		var records []string
+		for _, date := range []uint64{0, uint64(placed.Unix())} {
+			key := chain.Order{Payer: s.key().Public(), ID: "rent", Placed: date}.Key()
+			records = append(records, fmt.Sprintf(`{"key": {"series": %d, "number": "%d"}, "outcome": "paid"}`, key.Series, key.Number))
+		}
+		s.says("wallet migrate --json"+s.bookOf(net, "", strings.Join(records, ",")), `"imports": 1,`)
+	})
+}
+
 // oldPayroll gives a key the past of a payroll that has paid its row of 1.
 func oldPayroll(t *testing.T, net *devnettest.Net, s shell, payee, name string) {
 	oldPayrollOn(t, net, s, payee, name, 0)

@@ -1,6 +1,8 @@
 package migrate
 
 import (
+	"fmt"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/tx"
@@ -24,6 +26,17 @@ func (p *past) endedByBooks() map[chain.OrderKey]ending {
 		ended[client.OldPayroll(p.payer, d.Payroll, d.Placed).Key] = ending{}
 	}
 	return ended
+}
+
+// onlyCertain leaves out the orders that are in doubt only since the nodes lack payments. An import would bar them for good.
+func (p *past) onlyCertain(ended map[chain.OrderKey]ending) (map[chain.OrderKey]ending, error) {
+	whole := *p
+	whole.lacking = 0
+	certain := whole.endedByBooks()
+	if len(certain) == len(ended) {
+		return ended, nil
+	}
+	return certain, fmt.Errorf("%d of the books' orders may have paid, and are not guarded: %w", len(ended)-len(certain), client.ErrNeedsArchive)
 }
 
 // addEndedByLedger adds every series, and every plain order that no book shows to be dated. A key does not show whether it has a date.

@@ -3,6 +3,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Finding struct {
 	// Lacking and Unowned count the payments that only TrustBooks covers: those that nothing shows, and those by nonce that no book has.
 	Lacking uint64 `json:"lacking"`
 	Unowned int    `json:"unowned"`
+	// Unexplained counts the records whose payments are pruned. They are imported, so an ID that one has stamped is taken for ever.
+	Unexplained int `json:"unexplained"`
 }
 
 // Run migrates the key. It may be killed, repeated or raced, but ends only while the key's payers pause.
@@ -51,7 +54,8 @@ func (m *Migration) Run(ctx context.Context, w *client.Wallet) error {
 	if err != nil {
 		return err
 	}
-	return w.Migrate(ctx, func(ctx context.Context, count uint64, needed bool) ([]tx.Import, error) {
+	var unguarded error
+	err = w.Migrate(ctx, func(ctx context.Context, count uint64, needed bool) ([]tx.Import, error) {
 		if !needed && b.debts == nil {
 			return nil, nil
 		}
@@ -65,12 +69,15 @@ func (m *Migration) Run(ctx context.Context, w *client.Wallet) error {
 		ended := p.endedByBooks()
 		if needed {
 			p.addEndedByLedger(ended)
+		} else if !m.TrustBooks {
+			ended, unguarded = p.onlyCertain(ended)
 		}
 		if m.Found != nil {
-			m.Found(Finding{needed, count, len(ended), p.lacking, len(p.unowned)})
+			m.Found(Finding{needed, count, len(ended), p.lacking, len(p.unowned), p.unexplained()})
 		}
 		return p.imports(ended), nil
 	})
+	return cmp.Or(err, unguarded)
 }
 
 func (m *Migration) readBooks() (*books, error) {
@@ -97,12 +104,16 @@ func (m *Migration) gather(ctx context.Context, count uint64, mayLack bool) (p *
 		}
 		lacks := m.Client.ReadPast(ctx, m.Payer, count, &m.proven, func() bool {
 			p = newPast(b, &m.proven, count)
-			return p.lacking == 0
+			return p.lacking == 0 && p.unexplained() == 0
 		})
 		if lacks != nil && !errors.Is(lacks, client.ErrNeedsArchive) {
 			return nil, errors.Join(lacks, moved)
 		}
-		switch view, err := m.Client.Records(ctx, m.Payer); {
+		view, err := m.Client.Records(ctx, m.Payer)
+		if err == nil && p.lacking > 0 {
+			err = m.forgiveLater(ctx, p, view)
+		}
+		switch {
 		case err != nil:
 			return nil, errors.Join(err, moved)
 		case view.Account.Sent() != count:
@@ -116,6 +127,19 @@ func (m *Migration) gather(ctx context.Context, count uint64, mayLack bool) (p *
 			return p, nil
 		}
 	}
+}
+
+// forgiveLater lets a past lack what came after its key's migration, since none of that was a plain payment.
+func (m *Migration) forgiveLater(ctx context.Context, p *past, view *tx.View) error {
+	settings, err := view.Settings()
+	if err != nil || settings.Migrated == 0 {
+		return err
+	}
+	whole, err := m.Client.HasMigrated(ctx, m.Payer, tx.Migrate{Count: p.countUpTo(settings.Migrated), Second: settings.Migrated})
+	if whole {
+		p.lacking = 0
+	}
+	return err
 }
 
 func (m *Migration) gatherNow(ctx context.Context) (*past, error) {

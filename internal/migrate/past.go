@@ -15,8 +15,9 @@ type past struct {
 	// table has every record that is known, by its key, with one for each second.
 	table map[chain.OrderKey][]record
 	// users are the proven payments by nonce.
-	users     map[uint64]client.Outcome
-	transfers uint64
+	users map[uint64]client.Outcome
+	// transfers counts those of transactions, by their second.
+	transfers map[uint64]uint64
 	// unowned are the payments by nonce that paid, and that no book has an order for. alike counts them by payee and amount.
 	unowned []chain.Payment
 	alike   map[terms]int
@@ -35,32 +36,61 @@ type record struct {
 
 // newPast counts only anchored facts, each once. So if they are as many as an account's count that does not move, they are all.
 func newPast(b *books, proven *client.Past, count uint64) *past {
-	p := &past{books: b, table: map[chain.OrderKey][]record{}, users: map[uint64]client.Outcome{}, alike: map[terms]int{}}
+	p := &past{books: b, table: map[chain.OrderKey][]record{}, users: map[uint64]client.Outcome{}, transfers: map[uint64]uint64{}, alike: map[terms]int{}}
 	for _, o := range proven.Outcomes {
 		p.addOutcome(o)
 	}
 	for _, r := range slices.AppendSeq(slices.Clone(b.records), maps.Keys(proven.Records)) {
 		p.add(record{OrderRecord: r})
 	}
-	known := p.transfers + uint64(len(b.nonces))
+	p.known = p.countUpTo(never)
+	p.lacking = count - min(p.known, count)
+	p.findUnowned()
+	return p
+}
+
+// countUpTo returns how much the known facts had added to the account's count by a second.
+func (p *past) countUpTo(second uint64) uint64 {
+	known := uint64(len(p.nonces))
 	for nonce := range p.users {
-		if !b.nonces[nonce] {
+		if !p.nonces[nonce] {
 			known++
 		}
 	}
-	for _, records := range p.table {
-		known += uint64(len(records))
+	for at, transfers := range p.transfers {
+		if at <= second {
+			known += transfers
+		}
 	}
-	p.known, p.lacking = known, count-min(known, count)
-	p.findUnowned()
-	return p
+	for _, records := range p.table {
+		for _, r := range records {
+			if cmp.Or(r.Second, never) <= second { // one with no second may be from any time
+				known++
+			}
+		}
+	}
+	return known
+}
+
+// unexplained counts the single orders' records that no proof and no book accounts for. Each may be a transaction's, or a plain payment's.
+func (p *past) unexplained() (records int) {
+	booked := map[chain.OrderKey]bool{chain.ConversionKey: true}
+	for _, d := range p.debts {
+		booked[chain.Order{Payer: p.payer, ID: d.ID, Placed: d.Placed}.Key()] = true
+	}
+	for key, known := range p.table {
+		if !booked[key] && !key.InSeries() && slices.ContainsFunc(known, func(r record) bool { return r.payment == nil && !r.byTransaction }) {
+			records++
+		}
+	}
+	return records
 }
 
 func (p *past) addOutcome(o client.Outcome) {
 	second := o.Receipt.Time.Seconds()
 	switch t, plain := o.Transaction, o.Payment; {
 	case t != nil:
-		p.transfers += uint64(len(t.Transfers()))
+		p.transfers[second] += uint64(len(t.Transfers()))
 		e := t.Envelope()
 		if !e.Lasting() {
 			p.add(record{OrderRecord: chain.OrderRecord{Key: e.Key(), Second: second}, byTransaction: true})
