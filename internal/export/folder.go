@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,8 @@ const (
 	dayMS    = 24 * 3600 * 1000
 )
 
+var errNoDraft = errors.New("the file that was being written has been moved away; run the export again to write it afresh, and leave hidden files in the folder")
+
 // A Folder is a sink of Parquet files, in a folder for each day of UTC. A file is written as a draft, which no reader's pattern
 // matches. Saving the state file then commits it, and whoever finds the draft of the state's last file gives it its name.
 type Folder struct {
@@ -48,6 +51,8 @@ type folderState struct {
 	Version int `json:"version"`
 	Place
 	LastFile string `json:"last_file,omitempty"`
+	// Naming is set until LastFile is known to have its name, since a draft can be moved away too.
+	Naming bool `json:"naming,omitempty"`
 }
 
 // nameOf sorts as the postings do.
@@ -99,14 +104,15 @@ func (f *Folder) load(chainID chain.Hash, start Start) error {
 		return fmt.Errorf("%s is newer than %s, so postings could come twice; delete the files after %q, and they are written again", newest, StateFile, f.saved.LastFile)
 	}
 	f.now = f.saved
-	if _, err := os.Stat(f.draftPath()); err == nil && f.now.LastFile != "" {
-		if err := f.publish(); err != nil {
-			return err
-		}
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	f.now.Naming = false
+	switch err := f.publish(); {
+	case errors.Is(err, errNoDraft) && f.saved.Naming && newest != f.saved.LastFile:
+		return fmt.Errorf("the last run ended while it renamed %s to %s, and both are gone; put back the one that was moved, "+
+			"or if you have read that file, delete the line \"naming\" in %s", filepath.Base(f.draftPath()), f.now.LastFile, StateFile)
+	case err != nil && !errors.Is(err, errNoDraft):
 		return err
 	}
-	return f.dropDrafts()
+	return cmp.Or(f.dropDrafts(), f.Save())
 }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, filepath.FromSlash(name)) }
@@ -181,11 +187,13 @@ func (f *Folder) Save() error {
 			return err
 		}
 		// A reader that goes by the state's time must find the file, so the time moves only once that has its name.
-		committed := f.now
-		committed.Time = f.saved.Time
+		before, committed := f.saved, f.now
+		committed.Time, committed.Naming = before.Time, true
 		if err := f.writeState(committed); err != nil {
 			return err
-		} else if err := f.publish(); err != nil {
+		} else if err := f.publish(); errors.Is(err, errNoDraft) {
+			return errors.Join(err, f.writeState(before))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -203,11 +211,15 @@ func (f *Folder) writeState(state folderState) error {
 
 func (f *Folder) publish() error {
 	day := f.path(path.Dir(f.now.LastFile))
-	if err := os.MkdirAll(day, 0o777); err != nil {
+	if _, err := os.Stat(f.draftPath()); f.now.LastFile == "" || errors.Is(err, fs.ErrNotExist) {
+		return errNoDraft
+	} else if err := os.MkdirAll(day, 0o777); err != nil {
 		return err
 	} else if err := wholefile.SyncFolder(f.dir); err != nil {
 		return err
-	} else if err := os.Rename(f.draftPath(), f.path(f.now.LastFile)); err != nil {
+	} else if err := os.Rename(f.draftPath(), f.path(f.now.LastFile)); errors.Is(err, fs.ErrNotExist) {
+		return errNoDraft
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(wholefile.SyncFolder(day), wholefile.SyncFolder(f.dir))

@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -81,6 +82,43 @@ func TestAFolderHasEachPostingOnceWhereverARunIsKilled(t *testing.T) {
 		if got, hidden := s.wantFiles(t, dir), must.Get(fs.Glob(os.DirFS(dir), ".[de]*")); got != len(s) || hidden != nil {
 			t.Errorf("it ends with %d postings, and with %q", got, hidden)
 		}
+	}
+}
+
+func TestNoCursorPassesADraftThatWasMovedAway(t *testing.T) {
+	s, dir := newStory(), t.TempDir()
+	sink := must.Get(export.OpenFolder(dir, testChain, fromStart))
+	must.Pass(t, sink.Take(t.Context(), s.page(0, 5)))
+	must.Pass(t, os.Remove(must.Get(filepath.Glob(filepath.Join(dir, ".draft-*")))[0]))
+	if err := sink.Save(); err == nil || !strings.Contains(err.Error(), "moved away") {
+		t.Errorf("the save gives %v", err)
+	}
+	must.Pass(t, sink.Close())
+	s.finish(t, must.Get(export.OpenFolder(dir, testChain, nil)))
+	if got := s.wantFiles(t, dir); got != len(s) {
+		t.Errorf("the files have %d postings of %d", got, len(s))
+	}
+}
+
+func TestAFolderDoesNotGuessWhetherAMovedFileHadItsName(t *testing.T) {
+	s, dir := newStory(), t.TempDir()
+	sink := must.Get(export.OpenFolder(dir, testChain, fromStart))
+	must.Pass(t, sink.Take(t.Context(), s.page(0, 1)))
+	blocker := filepath.Join(dir, "day="+dayOf(s[0].Time)) // ends the save between the commit and the rename
+	must.Pass(t, os.WriteFile(blocker, nil, 0o644))
+	if sink.Save() == nil {
+		t.Fatal("the draft got its name")
+	}
+	must.Pass(t, errors.Join(sink.Close(), os.Remove(blocker)))
+	draft, moved := must.Get(filepath.Glob(filepath.Join(dir, ".draft-*")))[0], filepath.Join(t.TempDir(), "draft")
+	must.Pass(t, os.Rename(draft, moved))
+	if _, err := export.OpenFolder(dir, testChain, nil); err == nil || !strings.Contains(err.Error(), "put back") {
+		t.Fatalf("with the draft gone it gives %v", err)
+	}
+	must.Pass(t, os.Rename(moved, draft))
+	s.finish(t, must.Get(export.OpenFolder(dir, testChain, nil)))
+	if got := s.wantFiles(t, dir); got != len(s) {
+		t.Errorf("the files have %d postings of %d", got, len(s))
 	}
 }
 
