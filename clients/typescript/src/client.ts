@@ -14,7 +14,7 @@ import { type FeedPage, feed, type Watchlist } from "./feed.js";
 import type { Genesis } from "./genesis.js";
 import type { Granted } from "./grant.js";
 import { paymentID } from "./hashes.js";
-import { endOf, type HistoryPage, type HistoryQuery, placeOfCursor, userAt } from "./history.js";
+import { endOf, type HistoryPage, type HistoryQuery, placeOfCursor, startCursor, userAt } from "./history.js";
 import { serverAt } from "./http.js";
 import { type Keyholders, oneKey } from "./keyholders.js";
 import { Listing } from "./listing.js";
@@ -23,7 +23,7 @@ import { Members } from "./members.js";
 import { Node } from "./node.js";
 import { type OrderOutcome, outcomeOf, resultOf } from "./outcome.js";
 import { Patience } from "./patience.js";
-import { type PostingsPage, postingsAt } from "./postings.js";
+import { type PostingsPage, readPostings } from "./postings.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Proposal, Unsigned } from "./proposal.js";
 import { checkFirmness, type Firmness, presentOutcome, Wait } from "./receipts.js";
@@ -233,23 +233,14 @@ export class Client {
   /** Returns a page of the anchored payments to and from an account, each proven, from enough nodes' lists. It throws Unknown if the cursor is pruned. */
   async history(account: Hex, query: HistoryQuery = {}, options: CallOptions = {}): Promise<HistoryPage> {
     const signal = signalOf(options);
-    const listing = new Listing(this.chain, shaped(Hash, account, "the address"), checkedQuery(query));
-    return retry(signal, () => listing.read(signal)).catch((error: unknown) => {
-      throw error instanceof Unknown
-        ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
-        : error;
-    });
+    const listing = new Listing(this.chain, shaped(Hash, account, "the address"), checkedQuery(this.chain, query));
+    return retry(signal, () => listing.read(signal)).catch(askForArchive);
   }
 
-  /** Returns a page of the fees and holds of an account's anchored transactions, each proven, from one node's list. */
+  /** Is history for the fees and holds of an account's anchored transactions, but from one node's list. */
   async postings(account: Hex, query: Omit<HistoryQuery, "sentOnly"> = {}, options: CallOptions = {}): Promise<PostingsPage> {
-    const [{ chain }, address, asked, signal] = [
-      this,
-      shaped(Hash, account, "the address"),
-      checkedQuery(query),
-      signalOf(options),
-    ];
-    return retry(signal, () => chain.nodes.sweep(signal, (node) => postingsAt(chain, node, address, asked, signal)));
+    const address = shaped(Hash, account, "the address");
+    return readPostings(this.chain, address, checkedQuery(this.chain, query), signalOf(options)).catch(askForArchive);
   }
 
   /**
@@ -317,7 +308,14 @@ export class Client {
   }
 }
 
-function checkedQuery({ limit = 100, ...query }: HistoryQuery): HistoryQuery & { limit: number } {
+function askForArchive(error: unknown): never {
+  throw error instanceof Unknown
+    ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
+    : error;
+}
+
+function checkedQuery(chain: Chain, { limit = 100, ...query }: HistoryQuery): HistoryQuery & { limit: number } {
+  if (query.cursor === startCursor && !query.newestFirst) query.cursor = endOf(chain.genesis.block.tip);
   if (query.cursor) placeOfCursor(query.cursor);
   if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
   return { ...query, limit };

@@ -9,7 +9,7 @@ import { digest } from "./digest.js";
 import { ensure, messageOf, Unknown } from "./errors.js";
 import { retry } from "./failover.js";
 import { batchID, merkleRoot, paymentID, zero } from "./hashes.js";
-import { cursorAt, endOf, endOfBatch, placeOfCursor } from "./history.js";
+import { cursorAt, endOf, endOfBatch, placeOfCursor, startCursor } from "./history.js";
 import { sleep } from "./http.js";
 import { kindOf, postingIn, transferIn } from "./kinds.js";
 import type { Node } from "./node.js";
@@ -75,7 +75,8 @@ const numbersIn = (bytes: Uint8Array) => new DataView(bytes.buffer, bytes.byteOf
 /** Yields what follows a cursor until the signal ends. With a list, it yields only the postings that pay its addresses. */
 export async function* feed(chain: Chain, start: string, signal: AbortSignal, list?: Watchlist): AsyncGenerator<FeedPage> {
   const source = new Source(chain, signal);
-  for (let cursor = start || (list ? endOf(chain.genesis.block.tip) : ""); !signal.aborted; ) {
+  const first = list ? endOf(chain.genesis.block.tip) : "";
+  for (let cursor = start && start !== startCursor ? start : first; !signal.aborted; ) {
     const pages = await source.after(cursor, list).catch((error: unknown) => {
       if (signal.aborted) return [];
       throw error instanceof Unknown

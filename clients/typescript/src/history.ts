@@ -12,7 +12,7 @@ import { proveRuns } from "./runs.js";
 import { Hash, type Hex, list, Payment, Uint } from "./shapes.js";
 
 export interface HistoryQuery {
-  /** The last page's next. It holds on every node, through resets and restarts. */
+  /** The last page's next. It holds on every node, through resets and restarts. With "start", only a whole list will do. */
   cursor?: string | undefined;
   /** From 1 to 1,000. The default is 100. */
   limit?: number;
@@ -35,6 +35,8 @@ const Listed = v.object({ payment: Payment });
 /** A receipt only says which proof to ask for, so a row with none is proven alone. */
 const Placed = v.object({ payment: Payment, receipt: v.optional(v.object({ batch: Hash, index: Uint })) });
 const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolean(), from_height: Uint });
+
+export const startCursor = "start";
 
 export const endOfBatch = 2n ** 32n - 1n;
 
@@ -90,6 +92,23 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
     "its page is out of order",
   );
   return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
+}
+
+/** A page that reaches the oldest rows comes from the node that keeps most. */
+export async function deepestPage<Page extends Pick<HistoryPage, "more" | "fromHeight">>(
+  chain: Chain,
+  { cursor, newestFirst }: HistoryQuery,
+  signal: AbortSignal,
+  read: (node: Node) => Promise<Page>,
+) {
+  let best: { node: Node; page: Page } | undefined;
+  const readWhole = async (node: Node) => {
+    const page = await read(node);
+    if (!best || page.fromHeight < best.page.fromHeight) best = { node, page };
+    ensure(page.fromHeight <= 1n || (newestFirst ? page.more : !!cursor), "another node may keep more");
+    return { node, page };
+  };
+  return chain.nodes.sweep(signal, readWhole).catch((error: unknown) => best ?? Promise.reject(error));
 }
 
 /** Asks one node for the payment that used a sender's nonce. */

@@ -3,7 +3,17 @@
 import { type Chain, type Floor, floorNow } from "./chain.js";
 import { ensure, messageOf } from "./errors.js";
 import { retry } from "./failover.js";
-import { cursorOf, endOf, endOfBatch, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, position } from "./history.js";
+import {
+  cursorOf,
+  deepestPage,
+  endOf,
+  endOfBatch,
+  type HistoryPage,
+  type HistoryQuery,
+  pageAt,
+  placeOfCursor,
+  position,
+} from "./history.js";
 import { sleep, staysInPatiences } from "./http.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
@@ -30,7 +40,12 @@ export class Listing {
   async read(signal: AbortSignal): Promise<HistoryPage> {
     let lister: Node | undefined;
     try {
-      const { node, page } = await this.#deepest(signal);
+      const { node, page } = await deepestPage(this.chain, this.query, signal, async (node) => {
+        ensure(node !== this.#suspect, "its page was not borne out");
+        const page = await this.#pageAt(node, this.query.cursor, signal);
+        this.#depths.set(node, Number(page.fromHeight));
+        return page;
+      });
       lister = node;
       return this.chain.nodes.witnesses > 1 ? await this.#bearOut(node, page, signal) : page;
     } finally {
@@ -42,21 +57,6 @@ export class Listing {
     const { page, covers } = await pageAt(this.chain, node, this.address, { ...this.query, cursor }, signal);
     this.#floor.check(covers);
     return page;
-  }
-
-  /** A page that reaches the oldest payments comes from the node that keeps most. */
-  async #deepest(signal: AbortSignal) {
-    const { cursor, newestFirst } = this.query;
-    let best: { node: Node; page: HistoryPage } | undefined;
-    const readWhole = async (node: Node) => {
-      ensure(node !== this.#suspect, "its page was not borne out");
-      const page = await this.#pageAt(node, cursor, signal);
-      this.#depths.set(node, Number(page.fromHeight));
-      if (!best || page.fromHeight < best.page.fromHeight) best = { node, page };
-      ensure(page.fromHeight <= 1n || (newestFirst ? page.more : !!cursor), "another node may keep more");
-      return { node, page };
-    };
-    return this.chain.nodes.sweep(signal, readWhole).catch((error: unknown) => best ?? Promise.reject(error));
   }
 
   /** If a page's witnesses are too few, it goes on asking them while it proves the page without them. */

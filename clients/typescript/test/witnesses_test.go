@@ -23,6 +23,11 @@ func pruning(w http.ResponseWriter, r *http.Request, truth func(string) string) 
 		page.Payments, page.FromHeight = []api.AccountPayment{}, 9
 		said = string(must.Get(json.Marshal(page)))
 	}
+	var postings api.Postings
+	if strings.HasSuffix(r.URL.Path, "/postings") && json.Unmarshal([]byte(said), &postings) == nil {
+		postings.Postings, postings.FromHeight = []api.AccountPosting{}, 9
+		said = string(must.Get(json.Marshal(postings)))
+	}
 	say(w, said)
 }
 
@@ -42,7 +47,10 @@ func TestWhichNodesAreBelieved(t *testing.T) {
 		site.connect(t, net, 0, net.URLs[1]).want(`wallet.pay({key: "a", to: bob, amount: 5n}, "final")`+status, "final")
 		for _, query := range []string{`{}`, `{newestFirst: true}`} {
 			site.connect(t, net, 0, liar(pruning), net.URLs[1]).await(`new kestrel.Client(config).history(bob, ` + query + `).then((page) => page.rows.length === 1)`)
+			site.connect(t, net, 0, liar(pruning), net.URLs[1]).await(`new kestrel.Client(config).postings(wallet.address, ` + query + `).then((page) => page.rows.length === 1)`)
 		}
+		site.connect(t, net, 0, liar(pruning)).want(`client.postings(wallet.address).then((page) => page.fromHeight)`, "9")
+		site.connect(t, net, 0, net.URLs[1]).want(`client.postings(wallet.address, {cursor: "start"}).then((page) => page.rows.length)`, "1")
 	})
 }
 
