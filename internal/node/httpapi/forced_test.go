@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -37,6 +38,11 @@ func TestForcedWithdrawalsAmidASendersNoncesKeepItsBooksWhole(t *testing.T) {
 			}
 		}
 	}
+	newestFirst := n.accountPath(0, "payments?order=newest&version=")
+	wantRefusal(t, n.do(http.MethodGet, newestFirst+"2", nil), http.StatusUnprocessableEntity, api.CodeVersionNeeded, "forced withdrawal")
+	get[api.AccountHistory](n, newestFirst+"3")
+	get[api.AccountHistory](n, newestFirst+"2&limit=2") // the last of them has failed, and so paid nothing
+
 	all, _ := n.feedFrom("", api.MaxFeedPage)
 	balances := api.Balances{}
 	for _, p := range all {

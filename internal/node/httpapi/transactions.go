@@ -167,6 +167,11 @@ func (rd *reader) checkNoPostings(period archive.Period, q history.Query, page *
 	}
 	const advice = ", so this program could work out wrong balances; upgrade it, or ask with version=%d and read /v1/accounts/%s/postings too"
 	account := q.Account
+	if slices.ContainsFunc(page.Payments, func(row api.AccountPayment) bool {
+		return row.Payment.Kind() == chain.KindForced && row.Payment.From == account && row.Receipt.Status != chain.StatusDropped
+	}) {
+		return api.Refuse(api.CodeVersionNeeded, "a forced withdrawal has taken a fee from this account, which this list does not show"+advice, api.PostingsVersion, account)
+	}
 	if rows := page.Payments; page.More && len(rows) > 0 {
 		period.Since = max(period.Since, rows[len(rows)-1].Receipt.Time)
 	}
