@@ -334,7 +334,7 @@ groups:
           summary: The archive has no room to grow.
           runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
       - alert: KestrelArchiveIncomplete
-        expr: kestrel_warning{code=~"archive_incomplete|archive_behind"} == 1
+        expr: kestrel_warning{code=~"archive_incomplete|archive_behind|archive_awaited"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -26,3 +26,17 @@ Only the eighth was built.
 Keys are free, so any peer can have every node keep as much as the bounds allow, which is about 45 GB. That is only spare room: the hold ends a margin and two snapshots before the node would shed (`TestAGuestThatClaimsToBeAnArchiveCostsNoNodeItsRoom`). With an archive on the chain, each node syncs one small file and sends one small message on each link every 5 s. The release before ignores the message, and holds nothing.
 
 An outage past the bounds still leaves a gap, since the only other choice is to stop the chain.
+
+## Gaps, and the excess
+
+The mark above was the end of the archive's newest span, so [it leapt over a gap](bugs/an-archives-mark-passes-its-gap.md). It now says where that span starts too, and a node whose history reaches back before that prunes nothing. Each node judges for itself, so nobody has to know whether a gap can still be filled.
+
+| Option, none of them built | Why not |
+|---|---|
+| Sign the start of the oldest gap | An archive that began late has a gap that nobody can fill, and would then hold nothing. |
+| Give a gap up once a quorum lacks its first batch | A follower hears few validators, and a gap whose first batch is gone may be mostly there. |
+| List every gap | A node's history is one stretch up to the head, so the newest gap decides. A list would only let it prune sooner during a fill. |
+
+A node that has part of a gap, but no link to the archive, holds until its room is used and its history has moved past the gap.
+
+[The hold also ended all at once](bugs/an-absent-archive-is-given-up-after-14-hours.md). Now only the excess goes, and an archive is forgotten once it has lost more than the node has left. So a retired archive costs the whole room for twice the time that it takes to fill.

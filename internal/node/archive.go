@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/archive"
@@ -73,9 +72,6 @@ func (n *node) mayPrune() uint64 {
 	if n.keeper == nil {
 		return math.MaxUint64
 	}
-	var newest chain.Header
-	for _, span := range n.keeper.Archive.Spans() {
-		newest = span.Through
-	}
-	return newest.Tip.Seq
+	_, newest := n.keeper.Archive.Unbroken()
+	return newest
 }

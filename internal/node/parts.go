@@ -149,13 +149,13 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 
 	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
-		Tree: n.treeSettings(links), Cores: runtime.GOMAXPROCS(0),
+		Tree: n.treeSettings(links), Cores: runtime.GOMAXPROCS(0), MemoryBytes: intake.MemoryLimit(),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
 		Data: data, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history.Writer, ObserverNeeds: n.history.Writer.FirstNeeded, Log: n.log,
 	}
 	if n.keeper != nil {
-		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)
+		wiring.ReadArchive, wiring.Archived = backfill.Answers(n.keeper.Archive), n.keeper.Archive.Unbroken
 	}
 	wiring.RequireProtocol = func(on release.Protocol) {
 		links.Require(on)

@@ -83,6 +83,10 @@ type Config struct {
 	RetainFor time.Duration
 	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
 	MayPrune func() uint64
+	// Archived, unless it is nil, returns the batches that this archive has since its newest gap. Every node keeps the others for it.
+	Archived func() (after, through uint64)
+	// MemoryBytes is what the machine has, or 0 if that is not known.
+	MemoryBytes uint64
 	// ObserverNeeds, unless it is nil, returns the oldest batch that the Observer has yet to read. That is kept in the same way.
 	ObserverNeeds func() uint64
 	// ReadArchive, unless it is nil, reads an answer from the node's archive. It runs off the loop.

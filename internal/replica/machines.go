@@ -228,22 +228,18 @@ func (r *Replica) openLedger() {
 }
 
 func (r *Replica) openArchives() {
-	cfg := archives.Config{
+	r.archives = archives.Open(archives.Config{
 		ChainID: r.basis.ChainID, Key: r.basis.Key, Verifier: r.basis.Verifier, Clock: r.basis.Clock, Jobs: r.basis.Jobs, Dir: r.cfg.Data, Log: r.basis.Log,
 		Kept: func() (after, through uint64) { return r.basis.Chain.Oldest().Tip.Seq, r.basis.Chain.Head().Tip.Seq },
-		Tell: r.net.SendToLinks,
-	}
-	if own := r.cfg.archive(); own.Kept() {
-		cfg.Taken = own.Taken
-	}
-	r.archives = archives.Open(cfg)
+		Tell: r.net.SendToLinks, Own: r.cfg.Archived,
+	})
 }
 
 func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
-		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time,
+		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time, Memory: r.cfg.MemoryBytes, ProofSaved: r.anchorLog.ProofSaved,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Replay.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Replay.Keeper.SettledAfter(height) },
 		Listed:       func() (map[chain.Hash]bool, bool) { return r.Orphans.Replay.Keeper.Listed() },

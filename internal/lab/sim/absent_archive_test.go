@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -23,7 +24,8 @@ func TestNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 		archive, others := w.nodes[len(w.nodes)-1], w.nodes[:len(w.nodes)-1]
 		w.awaitTree(commitLimit)
 		w.runFor(time.Minute)
-		taken := archive.process.archived()()
+		taken := archive.archive.top()
+		archive.archive.guardians = others
 		archive.kill()
 		w.runFor(30 * time.Second)
 		each(others, (*node).kill)
@@ -40,6 +42,50 @@ func TestNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 	})
 }
 
+func TestNodesKeepTheGapOfAnArchiveThatHasSkipped(t *testing.T) {
+	t.Parallel()
+	for name, skip := range map[string]func(w *world, archive *node){
+		"it has lost its data": func(_ *world, archive *node) {
+			archive.replaceDisks(disk.NewMemory(), nil)
+			archive.start()
+		},
+		"it reaches only a new follower": func(w *world, archive *node) {
+			follower := w.nodes[4]
+			follower.replaceDisks(disk.NewMemory(), nil)
+			follower.start()
+			w.awaitLevel(follower, time.Minute)
+			heal := w.cut([]*node{archive}, false, true)
+			w.partitions[0].between = map[*node]bool{follower: true}
+			archive.seeds = []*node{follower}
+			archive.start()
+			w.awaitLevel(archive, 10*time.Minute)
+			heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, func(p *plan) { withArchive(p); p.validators, p.spares = 4, 2 }, func(w *world) {
+				archive, validators := w.nodes[5], w.nodes[:4]
+				w.awaitTree(commitLimit)
+				w.runFor(20 * time.Second)
+				archive.archive.guardians, archive.archive.fillsNothing = validators, true
+				taken := archive.archive.top()
+				archive.kill()
+				w.runFor(time.Minute)
+				skip(w, archive)
+				w.awaitLevel(archive, 3*time.Minute)
+				w.runFor(30 * time.Second)
+				after, _ := archive.archive.unbroken()
+				w.expect(after > taken, "the archive has no gap")
+				archive.archive.fillsNothing = false
+				w.within(2*time.Minute, "the gap is filled, and then pruned", func() bool {
+					return !slices.ContainsFunc(validators, func(n *node) bool { return firstKept(n) <= after })
+				})
+			})
+		})
+	}
+}
+
 func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {
 	needsFaultsTag(t)
 	t.Parallel()
@@ -49,7 +95,7 @@ func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {
 	}, func(w *world) {
 		w.loadDisks(func(*node) int64 { return 4 << 20 })
 		w.runFor(30 * time.Second)
-		taken := w.nodes[4].process.archived()()
+		taken := w.nodes[4].archive.top()
 		w.nodes[4].kill()
 		w.runFor(20 * time.Second)
 		w.expect(firstKept(w.nodes[0]) <= taken, "it kept nothing for the archive")

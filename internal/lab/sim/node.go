@@ -51,6 +51,8 @@ type node struct {
 	// syncTime is how long each sync keeps its job from ending, and syncs counts the present job's.
 	syncTime time.Duration
 	syncs    int
+	// archive is nil unless the node keeps one.
+	archive *archive
 	// ledgerBusyUntil holds back the jobs of the Ledger lane.
 	ledgerBusyUntil chain.Time
 	// unborn is a spare that has never run. retired is a member of a dead old set, or a leaver that has gone.

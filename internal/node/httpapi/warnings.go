@@ -177,6 +177,8 @@ func (o *Overview) judgeNode(v verdict) {
 		"The disk has only %d MB free. The node deletes old history to make room, and takes no payments below %d MB.", o.Disk.Free/1e6, o.Disk.Needed/1e6)
 	v.warn(o.Disk.Damaged, "ledger_damaged",
 		"The ledger's files are damaged, and the node could not mend them yet. Free some space before you stop it, or it must fetch the ledger again. If it could not load them, a restart reads them again.")
+	v.warn(o.Disk.ArchiveAwaited, "archive_awaited",
+		"An archive lacks blocks that take over half of the room that this node has for them. Bring it back, or name this node in its archive.sources, before the oldest go.")
 	v.warn(o.Memory.low(), "memory_low",
 		"The ledger takes %d MB, and the node may use only %d MB. Give it more memory, since it opens no accounts once that runs short.", o.Memory.Ledger/1e6, o.Memory.Limit/1e6)
 	v.warn(o.certificateOverdue, "certificate_ending", "The API's certificate ends at %s, and has not been renewed. Clients that connect after that will refuse it.",

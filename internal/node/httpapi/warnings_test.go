@@ -83,6 +83,7 @@ func TestWarnings(t *testing.T) {
 		"a large ledger":                  {func(o *Overview, _ voters) { o.Memory = MemoryStatus{Ledger: 15.1e9, Limit: 16 << 30} }, "memory_low"},
 		"a certificate near its end":      {func(o *Overview, _ voters) { o.certificateOverdue = true }, "certificate_ending"},
 		"a stranded validator":            {func(_ *Overview, set voters) { set[1].Stranded = true }, "no_quorum"},
+		"an archive that is long away":    {func(o *Overview, _ voters) { o.Disk.ArchiveAwaited = true }, "archive_awaited"},
 		"a damaged ledger":                {func(o *Overview, _ voters) { o.Disk.Damaged = true }, "ledger_damaged"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},

@@ -207,6 +207,14 @@ func (a *Archive) Top() (top chain.Height) {
 	return top
 }
 
+// Unbroken returns the batches that the archive has since its newest gap.
+func (a *Archive) Unbroken() (after, through uint64) {
+	for _, span := range a.Spans() {
+		after, through = span.After.Tip.Seq, span.Through.Tip.Seq
+	}
+	return after, through
+}
+
 // Missing counts the blocks below the newest that the archive lacks.
 func (a *Archive) Missing() (count chain.Height) {
 	var after chain.Height

@@ -16,12 +16,12 @@ const leastSegmentShare = 64
 // history goes first, and then the saved head, the copies and every snapshot but the newest. Then it writes what the plan says. ErrFlawed is no failure.
 func (b *Store) Shed(room Room) (limit uint64, err error) {
 	want := room.Lacking + b.options.SegmentBytes // only whole files go
-	if b.spareBytes() < want {
+	if b.SpareBytes() < want {
 		if err := b.keepOneSnapshot(); err != nil {
 			return 0, err
 		}
 	}
-	if b.spareBytes() < want {
+	if b.SpareBytes() < want {
 		// The file being written can't go, and would never fill while payments are paused.
 		b.batches.log.EndSegment(b.options.SegmentBytes / leastSegmentShare)
 	}
@@ -34,11 +34,11 @@ func (b *Store) Shed(room Room) (limit uint64, err error) {
 			return 0, err
 		}
 	}
-	return b.PruneLimit(max(0, b.spareBytes()-want)), err
+	return b.PruneLimit(max(0, b.SpareBytes()-want)), err
 }
 
-// spareBytes is the history that no snapshot needs.
-func (b *Store) spareBytes() int64 {
+// SpareBytes is the history that no snapshot needs.
+func (b *Store) SpareBytes() int64 {
 	if kept := b.snapshots.list(); len(kept) > 0 {
 		return b.batches.bytesThrough(kept[0].Block.Tip)
 	}

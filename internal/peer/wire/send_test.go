@@ -34,7 +34,8 @@ var samples = map[string]*Message{
 	"offered":       About(Offered(full[[]byte]())),
 	"pulled":        About(Pulled(full[[][]byte]())),
 	"lacks":         About(Lacks(full[[]RunName]())),
-	"archives":      About(Archives(full[[]ArchiveMark]())),
+	"archives":      About(withoutGap(full[[]ArchiveMark]())),
+	"archivegap":    About(Archives(full[[]ArchiveMark]())),
 	"accusation":    About(full[*Accusation]()),
 	"withdrawn":     About(Withdrawn(full[[]RunName]())),
 	"wantruns":      About(WantRuns(full[[]RunName]())),
@@ -115,6 +116,11 @@ func withoutCall(n News) News {
 func withoutSavedStart(s *Survey) *Survey {
 	s.SavedStart = nil
 	return s
+}
+
+func withoutGap(marks Archives) Archives {
+	marks[0].After = 0
+	return marks
 }
 
 func withoutTracks(n News) News {

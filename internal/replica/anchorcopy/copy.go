@@ -145,6 +145,12 @@ func (c *Copy) syncUpTo(length uint64) error {
 // Saved counts the entries that are on the disk, or that a summary there stands for.
 func (c *Copy) Saved() uint64 { return c.saved.Load() }
 
+// ProofSaved reports that the entry which anchors a block, or a summary past it, is on the disk.
+func (c *Copy) ProofSaved(height chain.Height) bool {
+	e := c.log.ProofOf(height)
+	return c.Saved() == c.log.Len() || (e != nil && e.Index < c.Saved())
+}
+
 // SavedStart returns the record that the log lets a key sign by, if that entry is on the disk and among so many, and otherwise zero.
 func (c *Copy) SavedStart(key chain.Key, among uint64) chain.Hash {
 	starts := func(e anchor.Entry) bool { return e.Started != nil && *e.Started == key }

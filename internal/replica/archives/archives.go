@@ -3,7 +3,9 @@
 package archives
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"log/slog"
 	"math"
 	"slices"
@@ -34,15 +36,15 @@ type Config struct {
 	Jobs     *jobs.Runner
 	Dir      disk.Dir
 	Log      *slog.Logger
-	// Taken is nil unless this node keeps an archive.
-	Taken func() uint64
+	// Own returns the batches that this node's archive has since its newest gap. It is nil unless the node keeps one.
+	Own func() (after, through uint64)
 	// Kept returns the newest batch that this node has let go, and the newest that it knows of.
 	Kept func() (after, through uint64)
 	// Tell sends to every linked peer.
 	Tell func(*wire.Message)
 }
 
-// Marks has the highest mark of each archive whose next batch this node could serve.
+// Marks has the newest mark of each archive that this node could be of use to.
 type Marks struct {
 	cfg         Config
 	list, saved []wire.ArchiveMark
@@ -66,24 +68,43 @@ func (m *Marks) load() error {
 		return err
 	}
 	data, err := disk.ReadAll(m.cfg.Dir, fileName)
-	marks := make([]wire.ArchiveMark, min(len(data)/binary.Size(wire.ArchiveMark{}), mostMarks))
-	must.Get(binary.Decode(data, binary.BigEndian, marks))
+	var marks []wire.ArchiveMark
+	if json.Unmarshal(data, &marks) != nil {
+		marks = earlierMarks(data)
+	}
 	m.list = m.sound(marks)
 	m.saved = slices.Clone(m.list)
 	return err
+}
+
+// earlierMarks reads the file of a release whose marks told of no gap.
+func earlierMarks(data []byte) (marks []wire.ArchiveMark) {
+	var row struct {
+		Key       chain.Key
+		Taken     uint64
+		Signature chain.Signature
+	}
+	for file := bytes.NewReader(data); len(marks) < mostMarks && binary.Read(file, binary.BigEndian, &row) == nil; {
+		marks = append(marks, wire.ArchiveMark{Key: row.Key, Taken: row.Taken, Signature: row.Signature})
+	}
+	return marks
 }
 
 func (m *Marks) sound(marks []wire.ArchiveMark) []wire.ArchiveMark {
 	return slices.DeleteFunc(marks, func(mark wire.ArchiveMark) bool { return !m.cfg.Verifier.Verify(mark.Claim(m.cfg.ChainID)) })
 }
 
-// Least returns the newest batch that every archive has taken. Keys are free, so a full list may have shut a true one out.
+// Least returns the newest batch up to which every archive has all that this node keeps. Keys are free, so a full list may have shut a true one out.
 func (m *Marks) Least() uint64 {
 	if len(m.list) == mostMarks {
 		return 0
 	}
 	least := uint64(math.MaxUint64)
+	oldest, _ := m.cfg.Kept()
 	for _, mark := range m.list {
+		if oldest < mark.After {
+			return 0 // this node can help to fill a gap
+		}
 		least = min(least, mark.Taken)
 	}
 	return least
@@ -109,14 +130,17 @@ func (m *Marks) Hear(from chain.Key, marks []wire.ArchiveMark) {
 	})
 }
 
-// isOutside is true of a mark from the future too, which would keep its place in the list for good.
+// isOutside takes an archive for retired once it has lost more of this node's history than is left.
+// It is true of a mark from the future too, which would keep its place in the list for good.
 func (m *Marks) isOutside(mark wire.ArchiveMark) bool {
 	after, through := m.cfg.Kept()
-	return mark.Taken < after || mark.Taken > through
+	return mark.Taken > through || mark.After > mark.Taken || mark.Taken+through < 2*after
 }
 
 func (m *Marks) isStale(mark wire.ArchiveMark) bool {
-	return m.isOutside(mark) || slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool { return known.Key == mark.Key && known.Taken >= mark.Taken })
+	return m.isOutside(mark) || slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool {
+		return known.Key == mark.Key && (known.Taken > mark.Taken || (known.Taken == mark.Taken && known.After <= mark.After))
+	})
 }
 
 func (m *Marks) add(mark wire.ArchiveMark) {
@@ -131,16 +155,17 @@ func (m *Marks) add(mark wire.ArchiveMark) {
 
 // Step sends and saves the marks when that is due.
 func (m *Marks) Step() {
-	if (m.cfg.Taken == nil && len(m.list)+len(m.heard) == 0) || !m.cfg.Clock.Every(&m.toldAt, tellEvery) {
+	if (m.cfg.Own == nil && len(m.list)+len(m.heard) == 0) || !m.cfg.Clock.Every(&m.toldAt, tellEvery) {
 		return
 	}
 	clear(m.heard)
 	m.list = slices.DeleteFunc(m.list, m.isOutside)
-	if m.cfg.Taken == nil {
+	if m.cfg.Own == nil {
 		m.tell()
 		return
 	}
-	own := wire.ArchiveMark{Key: m.cfg.Key.Public(), Taken: m.cfg.Taken()}
+	own := wire.ArchiveMark{Key: m.cfg.Key.Public()}
+	own.After, own.Taken = m.cfg.Own()
 	m.cfg.Key.Later(own.Statement(m.cfg.ChainID), func(signature chain.Signature) {
 		own.Signature = signature
 		m.add(own)
@@ -163,7 +188,7 @@ func (m *Marks) save() {
 	marks := slices.Clone(m.list)
 	var failure error
 	m.cfg.Jobs.Run(jobs.Saving, "save the archives' marks", func() error {
-		failure = disk.Replace(m.cfg.Dir, fileName, disk.Bytes(must.Get(binary.Append(nil, binary.BigEndian, marks))))
+		failure = disk.Replace(m.cfg.Dir, fileName, disk.Bytes(must.Get(json.Marshal(marks))))
 		return nil
 	}, func() {
 		m.saving = false

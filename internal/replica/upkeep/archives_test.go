@@ -1,17 +1,39 @@
 package upkeep
 
-import "testing"
+import (
+	"testing"
 
-func TestAnArchiveIsWaitedForWhileTheNodeHasItsOwnRoom(t *testing.T) {
+	"harbor.example/kestrel/chain"
+)
+
+func TestANodeGivesUpOnlyTheExcessOfWhatAnArchiveLacks(t *testing.T) {
 	const size, ownRoom = 252 << 30, 3*snapshotBytes + 3*mostMargin
-	for free, held := range map[int64]bool{size: true, size / 10: true, ownRoom + 1<<10: true, ownRoom: false} {
+	for _, c := range []struct {
+		free    int64
+		oldest  chain.Height
+		awaited bool
+	}{
+		{size, 1, false}, {size / 10, 1, false}, {ownRoom + 1<<10, 1, false},
+		{ownRoom + 2*batchBytes, 1, true}, {ownRoom - 3*batchBytes, 6, true}, {ownRoom - 1<<20, 7, true},
+	} {
 		r := newRig(t)
 		r.m.cfg.Archived = func() uint64 { return 2 }
-		r.m.SetDisk(Disk{Free: free, Size: size})
 		r.anchor(5, 0)
 		r.anchor(8, collectFor)
-		if oldest := r.known.Oldest().Height; (oldest <= 2) != held || r.m.Disk().Shedding {
-			t.Errorf("with %d bytes free, history starts after block %d: %+v", free, oldest, r.m.Disk())
+		r.m.SetDisk(Disk{Free: c.free, Size: size})
+		r.m.snapshotAtRest()
+		r.anchor(8, collectFor)
+		if oldest, disk := r.known.Oldest().Height, r.m.Disk(); oldest != c.oldest || disk.ArchiveAwaited != c.awaited || disk.Shedding {
+			t.Errorf("with %d bytes free, history starts after block %d: %+v", c.free, oldest, disk)
+		}
+	}
+}
+
+func TestTheBlocksHeldForAnArchiveGrowWithTheMemory(t *testing.T) {
+	const hour = 36_000 // blocks, at the default pace
+	for memory, hours := range map[uint64]chain.Height{0: 13, 2 << 30: 13, 16 << 30: 29, 64 << 30: 116} {
+		if got := mostHeldBlocks(memory) / hour; got != hours {
+			t.Errorf("%d bytes hold %d hours", memory, got)
 		}
 	}
 }

@@ -40,16 +40,7 @@ func (m *Machine) retains(block chain.Header) bool {
 	if steps := m.newlyFinal.asOf(m.now()); len(steps) > 0 && block.Height >= steps[0].first {
 		return true
 	}
-	return m.holdsForArchives(block) || (m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor)
-}
-
-// holdsForArchives has bounds, since history costs memory too, and any peer can claim to be an archive.
-func (m *Machine) holdsForArchives(block chain.Header) bool {
-	const mostBlocks, mostPayments = 500_000, 250_000_000
-	final := m.cfg.Chain.Final().Height
-	hasRoom := m.budget().room().Ample > 2*m.cfg.Store.SnapshotBytes()+m.disk.Margin() // a new base and its copy come first
-	// A later block may end at the very batch that the archive has reached.
-	return block.Tip.Seq >= m.cfg.Archived() && hasRoom && final-block.Height < mostBlocks && m.paymentsBetween(block.Height, final) < mostPayments
+	return m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor
 }
 
 func (m *Machine) mayPrune() uint64 {

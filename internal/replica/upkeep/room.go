@@ -39,6 +39,8 @@ type DiskStatus struct {
 	Full   bool `json:"full"`
 	// Damaged says that the ledger's files are, and that the node has yet to mend them.
 	Damaged bool `json:"damaged,omitempty"`
+	// ArchiveAwaited says that what an archive lacks takes over half of the room that the node has for that.
+	ArchiveAwaited bool `json:"archive_awaited,omitempty"`
 }
 
 // room keeps a node's disk from filling.

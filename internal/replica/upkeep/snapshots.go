@@ -163,14 +163,15 @@ func (m *Machine) snapshot(still *store.Still) {
 		}
 	default:
 		var limit uint64
-		room := m.budget().room()
+		var held hold
+		room, weighHold := m.budget().room(), m.weighHold()
 		m.savedAt = m.now()
 		m.save(savingForPeers, "write a snapshot", func() error {
 			err := m.cfg.Store.SaveSnapshot(still, store.ForPeers, room)
-			limit = m.cfg.Store.PruneLimit(m.cfg.RetainBytes)
+			limit, held = m.cfg.Store.PruneLimit(m.cfg.RetainBytes), weighHold()
 			return err
 		}, func() {
-			m.prune(min(limit, m.cfg.Chain.Final().Tip.Seq)) // the store may just have installed a fetched one
+			m.prune(m.holdForArchives(min(limit, m.cfg.Chain.Final().Tip.Seq), held)) // the store may just have installed a fetched one
 		})
 	}
 }
@@ -182,9 +183,14 @@ func (m *Machine) snapshotForRestarts(still *store.Still) {
 	}
 }
 
-// save writes a file that may be left unwritten if it does not fit.
+// save writes a file that may be left unwritten if it does not fit. The Durable lane goes first,
+// since a start can't use a state whose entry in the anchor's log, or whose blocks, it lacks.
 func (m *Machine) save(job savingJob, what string, write func() error, done func()) {
 	m.saving = job
+	m.cfg.Jobs.Run(jobs.Durable, "wait for the logs", func() error { return nil }, func() { m.write(what, write, done) })
+}
+
+func (m *Machine) write(what string, write func() error, done func()) {
 	var flaw error
 	m.cfg.Jobs.Run(jobs.Saving, what, func() error {
 		err := write()

@@ -32,6 +32,7 @@ type Store interface {
 	SavedHead() uint64
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
+	SpareBytes() int64
 	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
 	PruneSettled(throughSeq uint64, spared, listed map[chain.Hash]bool, expiredBy chain.Time) error
 	BytesBelow(seq uint64) int64
@@ -56,8 +57,12 @@ type Config struct {
 	RetainBytes int64
 	RetainFor   time.Duration
 	MayPrune    func() uint64
-	// Archived returns the newest batch that all of the chain's archives have taken.
+	// Archived returns the newest batch up to which the chain's archives have all that this node keeps.
 	Archived func() uint64
+	// Memory is the machine's, in bytes, or 0 if that is not known.
+	Memory uint64
+	// ProofSaved reports that the entry which anchors a block is on this node's disk.
+	ProofSaved func(chain.Height) bool
 
 	Clock  *alarm.Alarm
 	Jobs   *jobs.Runner
@@ -124,6 +129,8 @@ type Machine struct {
 	// loan is the last that could have been saved, and borrowedAt when it first could.
 	loan       chain.BatchRef
 	borrowedAt chain.Time
+	// archiveAwaited is as in DiskStatus.
+	archiveAwaited bool
 	room
 }
 
@@ -139,10 +146,15 @@ func (m *Machine) Step(in Input) {
 	m.saveHead(in)
 	m.dropPartial(in)
 	m.keepRoom(in)
-	m.status.Damaged = m.cfg.Store.Damaged()
+	m.status.Damaged, m.status.ArchiveAwaited = m.cfg.Store.Damaged(), m.archiveAwaited
 }
 
 func (m *Machine) now() chain.Time { return m.cfg.Clock.Now() }
+
+// mayReach reports that the anchored state can move to a block. A job that makes room may write that state at any moment.
+func (m *Machine) mayReach(block chain.Header) bool {
+	return block.Height <= m.cfg.Chain.Published().Height && (m.saving != makingRoom || m.cfg.ProofSaved(block.Height))
+}
 
 // finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
 func (m *Machine) finalize(in Input) {
@@ -156,7 +168,7 @@ func (m *Machine) finalize(in Input) {
 	}
 	anchored := m.cfg.Anchor.Anchored()
 	block, snapshot := m.cfg.Chain.Final(), false
-	for i, _ := m.cfg.Anchor.AnchoredAt(m.cfg.Chain.Final().Height + 1); i < len(anchored) && anchored[i].Height <= m.cfg.Chain.Published().Height && !snapshot; i++ {
+	for i, _ := m.cfg.Anchor.AnchoredAt(m.cfg.Chain.Final().Height + 1); i < len(anchored) && m.mayReach(anchored[i]) && !snapshot; i++ {
 		block, snapshot = anchored[i], m.snapshotDue(block, anchored[i])
 	}
 	if block == m.cfg.Chain.Final() {

@@ -19,6 +19,7 @@ import (
 const (
 	blocks        = 10
 	snapshotBytes = 1000
+	batchBytes    = 100
 	diskSize      = 8000
 	margin        = diskSize / 8
 )
@@ -50,22 +51,29 @@ func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.an
 func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
 func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
 
-func (r *rig) Allows(release.Protocol) bool    { return r.changes }
-func (r *rig) HeadBytes() int64                { return snapshotBytes }
-func (r *rig) AllowChanges()                   {}
-func (r *rig) NewestSnapshot() chain.Height    { return r.newest }
-func (r *rig) NextSnapshotBytes() int64        { return snapshotBytes }
-func (r *rig) Snapshots() []chain.Height       { return r.snapshots }
-func (r *rig) PartialSnapshot() chain.Height   { return 0 }
-func (r *rig) SnapshotBytes() int64            { return snapshotBytes }
-func (r *rig) BytesBelow(uint64) int64         { return r.stored }
-func (r *rig) PruneLimit(int64) uint64         { return r.known.Final().Tip.Seq }
+func (r *rig) Allows(release.Protocol) bool  { return r.changes }
+func (r *rig) HeadBytes() int64              { return snapshotBytes }
+func (r *rig) AllowChanges()                 {}
+func (r *rig) NewestSnapshot() chain.Height  { return r.newest }
+func (r *rig) NextSnapshotBytes() int64      { return snapshotBytes }
+func (r *rig) Snapshots() []chain.Height     { return r.snapshots }
+func (r *rig) PartialSnapshot() chain.Height { return 0 }
+func (r *rig) SnapshotBytes() int64          { return snapshotBytes }
+func (r *rig) BytesBelow(uint64) int64       { return r.stored }
+func (r *rig) SpareBytes() int64 {
+	return int64(r.known.Final().Height-r.known.Oldest().Height) * batchBytes
+}
 func (r *rig) SavedBytes() int64               { return r.saved }
 func (r *rig) Damaged() bool                   { return r.damaged }
 func (r *rig) Shed(store.Room) (uint64, error) { return r.known.Final().Tip.Seq, nil }
 func (r *rig) Prune(_ uint64, spared map[chain.Hash]bool) error {
 	r.sparedOnDisk = append(r.sparedOnDisk, len(spared))
 	return nil
+}
+
+func (r *rig) PruneLimit(retain int64) uint64 {
+	final := int64(r.known.Final().Tip.Seq)
+	return uint64(max(final-(max(retain, 0)+batchBytes-1)/batchBytes, 0))
 }
 
 func (r *rig) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
@@ -111,7 +119,7 @@ func newRigOf(t *testing.T, paymentsEach uint32) *rig {
 	r.clock.Set(1_000_000)
 	r.m = New(Config{
 		SnapshotEvery: 4, BlockInterval: func() time.Duration { return time.Second },
-		MayPrune: func() uint64 { return r.archived }, Archived: func() uint64 { return blocks },
+		MayPrune: func() uint64 { return r.archived }, Archived: func() uint64 { return blocks }, ProofSaved: func(chain.Height) bool { return true },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
 		Spared:       func() map[chain.Hash]bool { return r.spared },
 		SettledAfter: func(chain.Height) map[chain.Hash]bool { return nil },
@@ -179,6 +187,7 @@ func TestBlocksBecomeFinalWhileASnapshotIsWritten(t *testing.T) {
 	}
 	for i := 0; i < len(writes); i++ {
 		writes[i]()()
+		r.queue.Drain()
 	}
 	if !slices.Equal(r.snapshots, []chain.Height{2, 6}) {
 		t.Errorf("the slow disk got snapshots at %v, and not the first and the newest", r.snapshots)

@@ -29,6 +29,20 @@ func TestAHoldingCountsOnlyWhatIsSaved(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseChainIsClosedCountsInNoRollCall(t *testing.T) {
+	c := replicatest.Running(t)
+	n := c.Nodes[0]
+	n.Poll.Prepare(chain.Hash{1})
+	c.Settle()
+	open := n.Poll.Holding()
+	if err := n.Poll.BlockLog.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if closed := n.Poll.Holding(); open.HasPartner() || closed.Partner != n.ID {
+		t.Errorf("it answers %+v, and with its chain closed %+v", open, closed)
+	}
+}
+
 func TestEntriesGoBackFromWhereTheAnchorLacksThem(t *testing.T) {
 	c := replicatest.New(t)
 	n := c.Nodes[0]
