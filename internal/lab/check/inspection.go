@@ -96,6 +96,8 @@ type inspector struct {
 	// lastKept says that a node gave the last block, and not the record. replaced is set if a reset has discarded one of the record's.
 	lastKept bool
 	replaced error
+	// somePruned says that no node gave some block.
+	somePruned bool
 	// jobs are the record's, and cancels finds one by the ID of a cancel.
 	jobs    []paidJob
 	cancels map[chain.Hash]int
@@ -167,7 +169,7 @@ func (s *inspector) onBlock(b *api.Block, kept bool) {
 	default:
 		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
 	}
-	s.lastKept = kept
+	s.lastKept, s.somePruned = kept, s.somePruned || !kept
 	s.blocks = append(s.blocks, *b)
 	s.Chain = append(s.Chain, Link{b.Fork, b.Height, b.Hash})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -87,7 +88,7 @@ func (s *inspector) compareJobs() {
 	for i, job := range s.record.Jobs {
 		lapsed := job.Starved
 		for _, try := range job.Tries {
-			s.compareTry(&try, job.Ended && !dropped[try.ID])
+			s.compareTry(&try, job.Ended && !dropped[try.ID] && !s.endedInPrunedHistory(&job, &try))
 			lapsed = lapsed || try.Last().Reason == chain.ReasonTooOld || (try.Refusal != nil && try.Refusal.Refusal == tx.RefusedTooOld)
 		}
 		switch paid := s.jobs[i]; {
@@ -99,6 +100,12 @@ func (s *inspector) compareJobs() {
 			s.add(Receipts, "the workers of %s were told that it was over, with %d of its %d rows paid and no cancel", s.nameJob(i), len(paid.rows), job.Rows)
 		}
 	}
+}
+
+// endedInPrunedHistory reports that only its order's record can say what became of a transaction, and that the chain bears that out.
+func (s *inspector) endedInPrunedHistory(job *load.Job, try *load.Try) bool {
+	tookOrder := func(other load.Try) bool { return other.Key == try.Key && s.places[other.ID] != nil }
+	return try.Forgotten && s.somePruned && (try.Refusal.Refusal == tx.RefusedTooOld || slices.ContainsFunc(job.Tries, tookOrder))
 }
 
 func (s *inspector) compareTry(try *load.Try, mustBeSettled bool) {

@@ -156,6 +156,13 @@ func TestEachCheckOfTransactionsCatchesItsLie(t *testing.T) {
 			lost := chain.Receipt{ID: chain.Hash{1}, Status: chain.StatusCommitted, Fork: 7, Height: 1}
 			job.Tries = append(job.Tries, load.Try{ID: lost.ID, Trails: []load.Trail{{Steps: []load.Step{{Receipt: lost}}}}})
 		})},
+		{"neither re-included nor reported dropped", node, onTry(isFinal, func(job *load.Job, paid *load.Try) {
+			lost := chain.Receipt{ID: chain.Hash{1}, Status: chain.StatusCommitted, Fork: 7, Height: 1}
+			job.Tries = append(job.Tries, load.Try{
+				ID: lost.ID, Key: paid.Key, Trails: []load.Trail{{Steps: []load.Step{{Receipt: lost}}}},
+				Forgotten: true, Refusal: &api.Error{Code: api.CodeOrderClosed, Refusal: tx.RefusedTaken}, // though the node has pruned nothing
+			})
+		})},
 		{"does not show that it paid", node, onTry(isProved, func(_ *load.Job, try *load.Try) { try.Proof.Batches[0].ReceiptsRoot[0]++ })},
 		{"the bytes of another", node, onTry(isProved, func(_ *load.Job, try *load.Try) { try.Proof.Bytes[40]++ })},
 		{"past its limit", node, onTry(captured, func(job *load.Job, try *load.Try) { job.Right.Limit = try.Sum - 1 })},

@@ -240,7 +240,7 @@ func (r *race) send(ctx context.Context, act Act, t *tx.Signed, hopeless func(tx
 		case last.Status.Settled():
 			return last.Status == chain.StatusFinal || last.Reason == chain.ReasonReplaced
 		case refusal == nil:
-		case !try.WasInBlock() && (refusal.Code == api.CodeExpired || refusal.Code == api.CodeOrderClosed || r.starves() || refusal.Refusal != "" && hopeless(refusal.Refusal)):
+		case !try.IsOwedAReceipt() && (refusal.Code == api.CodeExpired || refusal.Code == api.CodeOrderClosed || r.starves() || refusal.Refusal != "" && hopeless(refusal.Refusal)):
 			return refusal.Refusal == tx.RefusedTaken
 		default:
 			pause(ctx, refusedPause)

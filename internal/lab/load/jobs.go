@@ -47,6 +47,9 @@ type Try struct {
 	Trails []Trail `json:"trails"`
 	// Refusal is the last that a post got.
 	Refusal *api.Error `json:"refusal,omitempty"`
+	// Forgotten says that every node which was up had found its order closed, and had pruned the blocks that show by what.
+	Forgotten bool `json:"forgotten,omitempty"`
+	forgetful map[int]bool
 	// Proof is that of its final receipt, if its worker asked and some node gave one.
 	Proof *receiptproof.Transaction `json:"proof,omitempty"`
 }
@@ -66,6 +69,9 @@ func (t *Try) WasInBlock() bool {
 		return slices.ContainsFunc(trail.Steps, func(step Step) bool { return step.Receipt.Height != 0 })
 	})
 }
+
+// IsOwedAReceipt reports that it was once in a block, and that some node may yet say what became of it.
+func (t *Try) IsOwedAReceipt() bool { return t.WasInBlock() && !t.Forgotten }
 
 // A Debt is one row of a job. Workers that disagree about the job's terms pay it in different versions.
 type Debt struct{ Job, Row, Version uint32 }

@@ -43,8 +43,8 @@ func (o *office) press(ctx context.Context, job *sheet, t *tx.Signed) (again boo
 		case last.Status == chain.StatusDropped:
 			return last.Reason != chain.ReasonReplaced && !unfunded && o.mayRenew(job, t, last.Reason == chain.ReasonExpired)
 		case refusal == nil:
-		case (refusal.Code == api.CodeExpired || refusal.Code == api.CodeOrderClosed) && try.WasInBlock():
-			pause(ctx, refusedPause) // it is owed a receipt, which a node with the whole history gives once the chain is final past it
+		case (refusal.Code == api.CodeExpired || refusal.Code == api.CodeOrderClosed) && try.IsOwedAReceipt():
+			pause(ctx, refusedPause) // a node with the whole history gives it once the chain is final past it
 		case refusal.Code == api.CodeExpired, refusal.Refusal == tx.RefusedTooOld:
 			return !unfunded && o.mayRenew(job, t, refusal.Code == api.CodeExpired)
 		case refusal.Code == api.CodeOrderClosed, refusal.Refusal == tx.RefusedIDTaken && job.taken.Load(), refusal.Refusal == tx.RefusedFunds && unfunded,
@@ -68,7 +68,9 @@ func (o *office) stay(ctx context.Context, node int, t *tx.Signed, try *Try) *ap
 	path, post := (&signed{transaction: t}).alone()
 	receipt, err := callJSON[chain.Receipt](ctx, o.client, quickCall, url+path, post)
 	if refusal, refused := errors.AsType[*Refusal](err); refused {
-		try.Refusal = &refusal.Cause
+		if try.Refusal = &refusal.Cause; try.Refusal.Code == api.CodeOrderClosed {
+			o.noteForgetful(node, try)
+		}
 		return try.Refusal
 	}
 	for waits := 0; err == nil; {
@@ -88,6 +90,17 @@ func (o *office) stay(ctx context.Context, node int, t *tx.Signed, try *Try) *ap
 		try.Trails = append(try.Trails, trail)
 	}
 	return nil
+}
+
+// noteForgetful takes a node that has refused a transaction for good. One with the history would have given a receipt.
+func (o *office) noteForgetful(node int, try *Try) {
+	if try.forgetful == nil {
+		try.forgetful = map[int]bool{}
+	}
+	try.forgetful[node], try.Forgotten = true, true
+	for other := range o.roster.urls {
+		try.Forgotten = try.Forgotten && (try.forgetful[other] || o.roster.shunned(other))
+	}
 }
 
 // prove is fetchProof for a transaction and its bytes.

@@ -49,3 +49,39 @@ func TestAJobEndsThoughNoWorkerSawItsTransactionBecomeFinal(t *testing.T) {
 		})
 	}
 }
+
+// The worker's transaction was in a block, and then its node died. The last node is the only one that may have kept that history.
+func TestAJobEndsOnceEveryNodeHasPrunedItsTransactionsBlock(t *testing.T) {
+	for _, lastKeepsIt := range []bool{true, false} {
+		var posts atomic.Int32
+		var urls []string
+		for i := range 3 {
+			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method != http.MethodPost:
+					w.WriteHeader(http.StatusBadGateway)
+				case posts.Add(1) == 1:
+					_ = json.NewEncoder(w).Encode(chain.Receipt{Status: chain.StatusCommitted, Height: 7})
+				case i == 2 && lastKeepsIt:
+					_ = json.NewEncoder(w).Encode(chain.Receipt{Status: chain.StatusDropped, Reason: chain.ReasonReplaced})
+				default:
+					w.WriteHeader(http.StatusConflict)
+					_ = json.NewEncoder(w).Encode(map[string]any{"error": &api.Error{Code: api.CodeOrderClosed, Message: "no", Refusal: tx.RefusedTaken}})
+				}
+			}))
+			defer node.Close()
+			urls = append(urls, node.URL)
+		}
+		record := &Record{Start: time.Now(), Jobs: make([]Job, 1)}
+		o := &office{run: &run{client: NewClient(), roster: newRoster(urls, false), tracker: newTracker(record, api.Status{})}}
+		job := &sheet{script: script{workers: []worker{{dating: dated}}}, payer: keys.TestWallet("test", 0), begun: o.second()}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if o.press(ctx, job, o.sign(job, 0, []tx.Step{{Cancel: true}}, 0)) || ctx.Err() != nil {
+			t.Fatal("the worker does not end")
+		}
+		if try := record.Jobs[0].Tries[0]; try.Forgotten == lastKeepsIt || (try.Last().Status == chain.StatusDropped) != lastKeepsIt {
+			t.Errorf("with a node that keeps the history: %t, it ends as %+v", lastKeepsIt, try)
+		}
+	}
+}
