@@ -51,6 +51,9 @@ func (a *Arrears) Owes(seq uint64) bool {
 	return seq >= a.Next || slices.ContainsFunc(a.Open[:], func(r OrphanRun) bool { return skip >= r.Skip && skip-r.Skip < r.Count })
 }
 
+// OwesAny reports that some orphan is not known to be settled.
+func (a *Arrears) OwesAny() bool { return a.FirstOwed(a.From) <= a.Tip.Seq }
+
 // Owed lists the orphans that it Owes, from one number through another.
 func (a *Arrears) Owed(from, through uint64) (seqs []uint64) {
 	for seq := max(from, a.From); seq <= min(through, a.Tip.Seq); seq++ {
@@ -141,7 +144,7 @@ type Instalment struct {
 	// It reads the owed orphans from First through Last, which may be none.
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last,omitempty"`
-	// GivesUp says that all which it leaves out before those is missing, so that an entry need not wait for their money for ever.
+	// GivesUp is signed by proposers of protocol 8, and ignored: it failed entries whose money was in a missing orphan.
 	GivesUp bool `json:"gives_up,omitempty"`
 	// Allowance replaces that of the arrears.
 	Allowance time.Duration `json:"allowance"`

@@ -42,6 +42,8 @@ type Replay struct {
 	Forced bool
 	// Arrears are as the batch leaves them.
 	Arrears Arrears
+	// KeepsOpen says that no open arrears make room for them.
+	KeepsOpen bool
 }
 
 // Entries returns those that begin the batch. Each has the form of a failed payment of 0 between zero keys, so a reader

@@ -28,6 +28,9 @@ func (a *audit) beginReplay(state *spec.Ledger, batch spec.Batch) {
 	if fork := batch.Replay().Fork(); fork >= uint64(len(a.resets)) || a.log.Protocol() < spec.Replays {
 		a.violate(Fallback, "batch %v replays fork %d, with no reset of it or before protocol %d", batch.ID, fork, spec.Replays)
 	}
+	if batch.Replay().KeepsOpen() && a.log.Protocol() < spec.ReturningHolders {
+		a.violate(Fallback, "batch %v keeps open arrears before protocol %d", batch.ID, spec.ReturningHolders)
+	}
 }
 
 // checkReplays wants each payment that a replay brings back to end as it did, for the same fee. One that had paid

@@ -11,12 +11,17 @@ import (
 const (
 	// Replays is the protocol from which the ledger keeps arrears.
 	Replays = 8
+	// ReturningHolders is that from which it keeps those that are open.
+	ReturningHolders = 9
 	// ReplayEntries begin a replay's batch, which may have LeastReplay others however small max_batch is.
 	ReplayEntries, LeastReplay = 4, 20_000
 
 	replayNonce = spareNonce + 3<<41
 	// The arrears follow the fees and one flag. Their fork comes first, and whether they hold payments back is their last byte but one.
-	arrearsAt, arrearsSize, mostArrears = 49, 194, 8
+	arrearsAt, arrearsSize = 49, 194
+	// So many are kept, unless the batch keeps the open ones. Those close with their last orphan, or in time.
+	newestArrears, mostArrears, arrearsMillis = 8, 20, 70 * 60 * 1000
+	tipAt, nextAt, firstRunAt                 = 40, 56, 80
 	// Arrears whose first orphan is 0 stand for a census.
 	firstOrphanAt, timeAt                  = 48, 168
 	censusSize, mostCensuses, censusMillis = 24, 64, 3 * 3600 * 1000
@@ -75,6 +80,9 @@ func (r Replay) Restate(rules Rules) Rules {
 // Forces says whether an entry may fail though it is covered.
 func (r Replay) Forces() bool { return r[arrearsAt-1] == 1 }
 
+// KeepsOpen says whether only arrears that are closed make room for the batch's.
+func (r Replay) KeepsOpen() bool { return r[arrearsAt+arrearsSize] == 1 }
+
 // Fork is the one that is owed.
 func (r Replay) Fork() uint64 { return binary.BigEndian.Uint64(r[arrearsAt:]) }
 
@@ -107,8 +115,22 @@ func (l *Ledger) BeginReplay(b Batch, seq uint64) (err error) {
 	}
 	all := append(slices.DeleteFunc(l.arrears(), func(a []byte) bool { return bytes.Equal(a[:8], its[:8]) }), its)
 	slices.SortFunc(all, bytes.Compare)
-	l.Records.set(arrearsKey, slices.Concat(all[max(len(all)-mostArrears, 0):]...))
+	if !l.replay.KeepsOpen() {
+		all = all[max(len(all)-newestArrears, 0):]
+	} else if len(all) > mostArrears {
+		closed := slices.IndexFunc(all, func(a []byte) bool { return !bytes.Equal(a, its) && !isOpen(a, millis) })
+		if closed < 0 {
+			return err
+		}
+		all = slices.Delete(all, closed, closed+1)
+	}
+	l.Records.set(arrearsKey, slices.Concat(all...))
 	return err
+}
+
+func isOpen(arrears []byte, millis uint64) bool {
+	number := func(at int) uint64 { return binary.BigEndian.Uint64(arrears[at:]) }
+	return (number(nextAt) <= number(tipAt) || uint32(number(firstRunAt)) > 0) && millis < number(timeAt)+arrearsMillis
 }
 
 // censuses returns those that count at some time: each has a fork, a time and a number of accounts.

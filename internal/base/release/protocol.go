@@ -60,6 +60,8 @@ const (
 	Closings Protocol = 8
 	// Horizons keep a signer near the chain that its node has shown it. An earlier build's node shows none, and would be refused.
 	Horizons Protocol = 9
+	// ReturningHolders resume a replay's pause, and the ledger keeps a fork's arrears for as long as they are open.
+	ReturningHolders Protocol = 9
 
 	newest Protocol = 9
 )

@@ -149,14 +149,15 @@ func TestAnOrderThatIsSentAgainWaitsForTheOldSet(t *testing.T) {
 			w.commitApart(rent)
 			holders := w.resetWithoutHolders(release)
 			w.within(time.Minute, "a node takes it again", func() bool { return w.nodes[4].process.submit(rent) })
-			w.runFor(2 * time.Minute)
+			w.runFor(7 * time.Minute)
 			w.expect(!w.entered(rent), "it has entered ahead of its money")
-			if returns {
-				holders[0].start()
+			if !returns {
+				w.within(chain.OrderLife-6*time.Minute, "it is dropped", func() bool { return statusAt(w.nodes[4], rent).Status == chain.StatusDropped })
+				return
 			}
-			w.within(documentedHoleWait-time.Minute, "it enters", func() bool { return w.entered(rent) })
-			at, _ := rent.placeIn(w.model.batch(w.model.head().Tip.ID))
-			w.expect(at.paid() == returns, "it paid: %t", at.paid())
+			holders[0].start()
+			w.within(time.Minute, "it enters", func() bool { return w.entered(rent) })
+			w.expect(w.hasPaid(rent), "it has failed")
 		})
 	}
 }

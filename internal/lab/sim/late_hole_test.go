@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// A holder dies after its first orphan, and is back once nobody waits for a hole any more. The wage then takes 3 s longer than the rent.
+// A holder dies after its first orphan, and is back six minutes later. The wage then takes 3 s longer than the rent.
 func TestAHoleThatIsFirstOfferedLateGetsItsWholeWait(t *testing.T) {
 	t.Parallel()
 	once(t, 0, blockedOrphans, func(w *world) {
@@ -32,7 +32,7 @@ func TestAHoleThatIsFirstOfferedLateGetsItsWholeWait(t *testing.T) {
 		holder.start()
 		w.within(time.Minute, "the first is back", func() bool { return w.hasCommitted(first) })
 		holder.kill()
-		w.runFor(documentedHoleWait + time.Minute)
+		w.runFor(6 * time.Minute)
 
 		delete(withheld, rents)
 		holder.start()

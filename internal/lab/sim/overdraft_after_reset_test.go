@@ -19,7 +19,7 @@ func TestASilentOldSetHoldsUpNoPaymentBehindAnOverdraft(t *testing.T) {
 		overdraft := w.signPayment(2, chain.Payment{To: w.genesis.FeeAccount, Amount: 2 * openingBalance, Expires: w.now.Add(longLife).Seconds()})
 		next, began := w.smallPayment(2, 1), w.now
 		w.expect(w.nodes[4].process.submit(overdraft) && w.nodes[4].process.submit(next), "they were refused")
-		w.within(2*documentedHoleWait, "the next payment commits", func() bool { return w.hasCommitted(next) })
+		w.within(10*time.Minute, "the next payment commits", func() bool { return w.hasCommitted(next) })
 		w.expect(w.now.Sub(began) <= 35*time.Second, "it waited %v", w.now.Sub(began))
 	})
 }

@@ -16,7 +16,7 @@ var (
 )
 
 // Few random seeds reach a replay, so these begin with a fallback. Faults then strike while the holders drip their
-// orphans, and in half of the seeds one of the new set lies.
+// orphans, die and return, and in half of the seeds one of the new set lies.
 func TestReplaysUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
@@ -52,10 +52,19 @@ func (w *world) sufferReplay(faults []string) {
 		case w.dice.chance(0.03) && set[0].honest() && mayLoseDisk(n):
 			n.replaceDisks(disk.NewMemory(), nil)
 			n.start()
+		case w.dice.chance(0.05):
+			w.takeAway(pick(w.dice, holders...), w.dice.span(5*time.Second, 30*time.Second))
 		case w.dice.chance(0.4) && len(faults) > 0:
 			w.inject(pick(w.dice, faults...))
 		}
 	}
 	w.endFaults()
 	w.demandSettlement()
+}
+
+func (w *world) takeAway(holder *node, absence time.Duration) {
+	if holder.running() {
+		holder.kill()
+		w.after(absence, holder.start)
+	}
 }

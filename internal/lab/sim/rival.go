@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -147,6 +148,9 @@ func (f forger) stock(id chain.Hash) bool {
 		f.forge.FollowEscrow(anchor.Escrow{Confirmed: math.MaxUint64})
 	}
 	f.forge.AllowReplays(f.w.model.fork() + 1)
+	if leader := f.w.anchor.authority; leader != nil { // nil while the anchor is down
+		f.forge.AllowReturningHolders(leader.Log().Protocol() >= release.ReturningHolders)
+	}
 	return f.forge.Add(body) == nil
 }
 

@@ -13,9 +13,6 @@ import (
 // settlementLimit is for a whole cluster that is well again. No promise gives a figure.
 const settlementLimit = 3 * time.Minute
 
-// documentedHoleWait is how long a payment may wait for a missing orphan.
-const documentedHoleWait = 5 * time.Minute
-
 func (w *world) healAll() {
 	w.endFaults()
 	w.wallets.stopped = true
@@ -44,9 +41,10 @@ func (w *world) demandSettlement() {
 	}
 	for lacking(nil) != "" {
 		if w.now > limit {
-			if lacks := lacking(func(pay *payment) bool { return w.mayAwaitOrphans(pay, limit) }); lacks != "" {
+			if lacks := lacking(w.mayAwaitOrphans); lacks != "" {
 				w.fail(checkSettlement, "%s\n%s", lacks, w.describeNodes())
 			}
+			break
 		}
 		w.runFor(250 * time.Millisecond)
 	}
@@ -75,10 +73,10 @@ func (w *world) await(check string, lacking func() string) {
 	}
 }
 
-// mayAwaitOrphans reports that a payment's wait for orphans which are missing, or for an old set's reports, may have run past a limit.
-func (w *world) mayAwaitOrphans(pay *payment, limit chain.Time) bool {
+// mayAwaitOrphans reports that a payment may wait for as long as it lives, for orphans which are missing or for an old set's reports.
+func (w *world) mayAwaitOrphans(pay *payment) bool {
 	tip := w.model.batch(w.model.head().Tip.ID)
-	if w.isBehindAHole(pay, tip) && w.now < limit.Add(documentedHoleWait) {
+	if w.isBehindAHole(pay, tip) {
 		return true
 	}
 	if pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
@@ -86,7 +84,7 @@ func (w *world) mayAwaitOrphans(pay *payment, limit chain.Time) bool {
 	}
 	reset := w.model.current().opened
 	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
-	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds() && w.now < reset.Add(documentedHoleWait+commitLimit)
+	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds()
 }
 
 // owedPayment finds one that could enter the next batch, and that the cluster owes. excused may be nil.

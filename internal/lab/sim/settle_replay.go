@@ -49,7 +49,8 @@ func (m *model) leadsTo(b *batchState, tip chain.BatchRef) bool {
 	return tip == b.header.Ref()
 }
 
-// isBehindAHole reports that a payment, or a revoked one of its sender's that comes first, is listed after an orphan which was passed and is still owed.
+// isBehindAHole reports that a payment, or a revoked one of its sender's that comes first, is listed after an orphan which was passed
+// and is still owed. A nonce payment that is next and covered has no cause to wait there.
 func (w *world) isBehindAHole(pay *payment, tip *batchState) bool {
 	followsHole := func(at place) bool {
 		listing, _ := w.model.arrearsAt(tip, at)
@@ -60,7 +61,9 @@ func (w *world) isBehindAHole(pay *payment, tip *batchState) bool {
 			return false
 		}
 		_, entered := other.placeIn(tip)
-		return !entered && slices.ContainsFunc(other.places, followsHole)
+		_, payeeExists := tip.accounts[other.To]
+		ready := other.Kind() == chain.KindNonce && w.mayEnter(other, tip) && payeeExists && other.Amount+tip.rules.Fee <= tip.accounts[other.From].Balance
+		return !entered && !ready && slices.ContainsFunc(other.places, followsHole)
 	})
 }
 

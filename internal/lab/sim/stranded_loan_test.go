@@ -36,7 +36,8 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 				continue
 			}
 			asked++
-			if accounts[pay.From].Nonce == pay.Nonce && !pay.ExpiredAt(w.now) {
+			covered := pay.Amount+onLoan.rules.Fee <= accounts[pay.From].Balance // or it waits for the holes' money
+			if accounts[pay.From].Nonce == pay.Nonce && covered && !pay.ExpiredAt(w.now) {
 				w.expect(earlier[pay.From].Nonce < pay.Nonce, "payment %s was left out", short(pay.id))
 				justFreed = append(justFreed, pay)
 			}

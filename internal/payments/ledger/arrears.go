@@ -25,14 +25,17 @@ const (
 	tipCharge = time.Second
 	// Each entry that pays earns so much back, so a holder that keeps up 20,000 a second needs no allowance.
 	earnedPerPayment = 50 * time.Microsecond
-	// HoleWait is how long an entry waits for a missing orphan, which may hold its money or an earlier one of its sender's.
+	// HoleWait is how long an order waits on protocol 8 for a missing orphan, which may hold an earlier one of its sender's.
 	HoleWait = 5 * time.Minute
 	// MostWaiting entries make the next instalment begin after them, since a hostile old set can make any number.
 	MostWaiting = 1 << 18
 
-	// arrearsNote has those of the newest mostArrears forks, oldest first.
-	arrearsNote = 1
-	mostArrears = 8
+	// arrearsNote has those of up to mostArrears forks, oldest first. Protocol 8 kept the newest few, whether or not they were open.
+	arrearsNote   = 1
+	mostArrears   = 20
+	newestArrears = 8
+	// arrearsLast is how long after an instalment all the payments of its fork have expired.
+	arrearsLast = 70 * time.Minute
 )
 
 // Owed are the ledger's arrears, by rising fork.
@@ -70,10 +73,24 @@ func (o Owed) PausesAfter(fork chain.Fork) bool {
 	return slices.ContainsFunc(o, func(a chain.Arrears) bool { return a.Pauses && a.Fork > fork })
 }
 
-func (o Owed) with(a chain.Arrears) Owed {
+// with returns the arrears after a replay's batch. Its own are left out if there is no room.
+func (o Owed) with(head *chain.Replay) Owed {
+	a := head.Arrears
 	next := append(slices.DeleteFunc(slices.Clone(o), func(old chain.Arrears) bool { return old.Fork == a.Fork }), a)
 	slices.SortFunc(next, func(a, b chain.Arrears) int { return cmp.Compare(a.Fork, b.Fork) })
-	return next[max(len(next)-mostArrears, 0):]
+	if !head.KeepsOpen {
+		return next[max(len(next)-newestArrears, 0):]
+	}
+	if len(next) <= mostArrears {
+		return next
+	}
+	spent := slices.IndexFunc(next, func(old chain.Arrears) bool {
+		return old.Fork != a.Fork && (!old.OwesAny() || a.Last.Time.Sub(old.Last.Time) >= arrearsLast)
+	})
+	if spent < 0 {
+		return o
+	}
+	return slices.Delete(next, spent, spent+1)
 }
 
 // Opened returns the arrears that an instalment works on, or says why it may not follow.
@@ -82,8 +99,6 @@ func (o Owed) Opened(in *chain.Instalment) (chain.Arrears, error) {
 	switch known := a.From > 0; {
 	case !known && (!in.SetsTip() || in.Extends):
 		return a, errors.New("its fork has no arrears")
-	case !known && len(o) == mostArrears && in.Fork < o[0].Fork:
-		return a, errors.New("the ledger has room only for the arrears of later forks")
 	case !in.SetsTip():
 		return a, nil
 	case in.Extends && in.Tip.Seq <= a.Tip.Seq:
@@ -105,22 +120,28 @@ func Silent(a *chain.Arrears, now chain.Moment) bool {
 	return now.Seq-a.Came.Seq >= silentBatches && now.Time.Sub(a.Came.Time) >= silentTime
 }
 
-// WaitsForHoles reports that an orphan has come within HoleWait, or comes with the instalment, so that a missing one may follow.
-func WaitsForHoles(a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
-	return in.Last >= a.Next || at.Sub(a.Came.Time) < HoleWait
+// WaitsForHoles reports that the orders behind a missing orphan keep their sequence until their last call. Unless holders
+// may return, that needs an orphan which has come within HoleWait, or comes with the instalment.
+func WaitsForHoles(a *chain.Arrears, in *chain.Instalment, at chain.Time, resumes bool) bool {
+	return resumes || in.Last >= a.Next || at.Sub(a.Came.Time) < HoleWait
 }
 
-// LeavesOut reports that an instalment passes a hole, as none has before.
-func LeavesOut(a *chain.Arrears, in *chain.Instalment) bool { return in.First > a.FirstOwed(a.Passed) }
+// LeavesOut reports that an instalment passes a hole, as none has before. If pauses resume, each waits anew for the holes ahead of it.
+func LeavesOut(a *chain.Arrears, in *chain.Instalment, resumes bool) bool {
+	if resumes && a.Pauses {
+		return in.First > a.FirstOwed(min(a.Passed, a.Window))
+	}
+	return in.First > a.FirstOwed(a.Passed)
+}
 
 // checkWindow refuses an instalment that passes a hole too soon.
-func checkWindow(a *chain.Arrears, in *chain.Instalment, now chain.Moment, orphans []*Orphan) error {
+func checkWindow(a *chain.Arrears, in *chain.Instalment, now chain.Moment, orphans []*Orphan, resumes bool) error {
 	switch {
 	case in.First < a.From || in.First > a.Tip.Seq+1 || in.Last > a.Tip.Seq:
 		return errors.New("it reads beyond the arrears")
 	case !slices.EqualFunc(a.Owed(in.First, in.Last), orphans, func(seq uint64, o *Orphan) bool { return seq == o.Seq }):
 		return errors.New("it was given other orphans than it reads")
-	case LeavesOut(a, in) && (in.SetsTip() || len(orphans) == 0 || !Silent(a, now)):
+	case LeavesOut(a, in, resumes) && (in.SetsTip() || len(orphans) == 0 || !Silent(a, now)):
 		return errors.New("it passes an orphan that may be coming")
 	}
 	return nil
@@ -128,8 +149,41 @@ func checkWindow(a *chain.Arrears, in *chain.Instalment, now chain.Moment, orpha
 
 // settle brings the arrears up to the end of an instalment's passes.
 func (r *replay) settle(a *chain.Arrears, in *chain.Instalment, now chain.Moment) {
-	next, wasPaused := max(a.Next, r.readThrough+1), a.Pauses
-	if wasPaused {
+	before := *a
+	r.charge(a, in, now)
+	a.Settle(max(a.Next, r.readThrough+1), r.settled)
+	goesOn, passes := (before.Pauses || in.SetsTip()) && r.entered > 0, LeavesOut(&before, in, r.resumes)
+	came := in.SetsTip() || a.Next > before.Next || goesOn
+	if r.resumes {
+		// What lies behind a hole was here all through the silence, so it shows no holder. What fills a hole does.
+		first := before.FirstOwed(a.From)
+		fills := in.First <= first && first < a.Passed && (r.entered > 0 || a.Open != before.Open)
+		came = (came || fills) && !passes
+		if fills && a.FirstOwed(r.readThrough+1) >= a.Passed {
+			a.Passed = 0
+		}
+	}
+	if came {
+		a.Came = now
+	}
+	if passes {
+		a.Passed = max(a.Passed, in.First)
+	}
+	a.Window = in.First
+	if r.resumes && before.Pauses && !came {
+		a.Window = max(a.Window, before.Window) // or a liar could have the pause wait again for a hole that it has passed
+	}
+	if r.waiting > MostWaiting && a.FirstOwed(r.readThrough+1) <= a.Tip.Seq {
+		a.Window, a.Passed = r.readThrough+1, max(a.Passed, r.readThrough+1)
+	}
+	holesAhead := r.resumes && (came || before.Pauses) && a.FirstOwed(a.Window) < a.Passed
+	more := a.Next <= a.Tip.Seq || holesAhead || (goesOn && a.OwesAny())
+	a.Pauses = more && a.Used < a.Allowance && !Silent(a, now)
+}
+
+// charge takes the time since the last instalment from the allowance, if that was in a pause.
+func (r *replay) charge(a *chain.Arrears, in *chain.Instalment, now chain.Moment) {
+	if a.Pauses {
 		batches := time.Duration(now.Seq - a.Last.Seq)
 		a.Used += cmp.Or(min(now.Time.Sub(a.Last.Time), batches*mostCharged), batches*stillCharge)
 	}
@@ -137,18 +191,4 @@ func (r *replay) settle(a *chain.Arrears, in *chain.Instalment, now chain.Moment
 		a.Used += tipCharge
 	}
 	a.Used, a.Allowance, a.Last = max(a.Used-time.Duration(r.paid)*earnedPerPayment, 0), in.Allowance, now
-	goesOn := (wasPaused || in.SetsTip()) && r.entered > 0
-	if in.SetsTip() || next > a.Next || goesOn {
-		a.Came = now
-	}
-	if LeavesOut(a, in) {
-		a.Passed = in.First
-	}
-	a.Settle(next, r.settled)
-	a.Window = in.First
-	if r.waiting > MostWaiting && a.FirstOwed(r.readThrough+1) <= a.Tip.Seq {
-		a.Window, a.Passed = r.readThrough+1, max(a.Passed, r.readThrough+1)
-	}
-	more := a.Next <= a.Tip.Seq || (goesOn && a.FirstOwed(a.From) <= a.Tip.Seq)
-	a.Pauses = more && a.Used < a.Allowance && !Silent(a, now)
 }

@@ -91,7 +91,7 @@ func (e *Execution) chargeBy(fees chain.Fees) {
 
 // endReplay is End for a replay's batch.
 func (e *Execution) endReplay(s *State, head *chain.Replay) *Change {
-	e.SetNote(arrearsNote, s.Owed().with(head.Arrears).note())
+	e.SetNote(arrearsNote, s.Owed().with(head).note())
 	change := e.End(e.at)
 	change.replay = head
 	if book := s.Book(); head.Fees != book.Rules().Fees() {

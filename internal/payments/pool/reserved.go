@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -13,7 +15,9 @@ type reservations struct {
 }
 
 // Reserve keeps out of fresh batches whatever could end the payments that wait in some orphans, until the next call.
-func (p *Pool) Reserve(orphans []*ledger.Orphan) {
+func (p *Pool) Reserve(orphans []*ledger.Orphan) { p.reserved.Store(p.reservationsFor(orphans)) }
+
+func (p *Pool) reservationsFor(orphans []*ledger.Orphan) *reservations {
 	r := &reservations{slots: map[slot]bool{}, senders: map[chain.Key]uint64{}}
 	for _, o := range orphans {
 		for i := range o.Payments {
@@ -28,7 +32,24 @@ func (p *Pool) Reserve(orphans []*ledger.Orphan) {
 			r.slots[its], r.senders[waiting.From] = true, end
 		}
 	}
-	p.reserved.Store(r)
+	return r
+}
+
+// HoldsRival reports that Reserve keeps one of some payments out.
+func (p *Pool) HoldsRival(payments []chain.Payment) bool {
+	r := p.reserved.Load()
+	for i := 0; i < len(payments) && len(r.senders) > 0; i++ {
+		if r.bar(&payments[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// HoldsRivalOf is HoldsRival for what is reserved for some of the orphans.
+func (p *Pool) HoldsRivalOf(orphans []*ledger.Orphan, payments []chain.Payment) bool {
+	its := p.reservationsFor(orphans)
+	return slices.ContainsFunc(payments, func(payment chain.Payment) bool { return its.bar(&payment) && p.rivalsOwed(&payment) })
 }
 
 // NoteReplaying says whether revoked payments are coming back.
@@ -42,10 +63,11 @@ func (p *Pool) isOwed(payment *chain.Payment) bool {
 	return p.Replaying() || p.reserved.Load().slots[slotOf(payment)]
 }
 
-// rivalsOwed reports that a payment would take the slot of one that waits. Any order of its sender's could also end it, or spend
+func (p *Pool) rivalsOwed(payment *chain.Payment) bool { return p.reserved.Load().bar(payment) }
+
+// bar reports that a payment would take the slot of one that waits. Any order of its sender's could also end it, or spend
 // its money. A nonce before it must enter, since that may be what it waits for, and so must a conversion that passes no nonce.
-func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
-	r := p.reserved.Load()
+func (r *reservations) bar(payment *chain.Payment) bool {
 	end, waits := r.senders[payment.From]
 	if !waits {
 		return false

@@ -221,6 +221,16 @@ func TestAReplaysBatchIsBoundedByWhatTheLogAndTheLedgerSay(t *testing.T) {
 	}
 }
 
+func TestNoBatchKeepsOpenArrearsBeforeItsProtocol(t *testing.T) {
+	t.Parallel()
+	f := startFork(t)
+	f.voter.AllowReturningHolders(false)
+	f.owe(paid(f.pay(0, 1, 5, 0)))
+	if err := f.voter.Add(must.Get(f.Store.BuildInstalment(f.Head().Tip, f.Now, f.instalment(1, 1), f.orphans, true))); !errors.Is(err, store.ErrNotEnacted) {
+		t.Errorf("a voter says %v", err)
+	}
+}
+
 func TestRestatedFeesAreMergedUndoneAndProven(t *testing.T) {
 	t.Parallel()
 	f := startFork(t)

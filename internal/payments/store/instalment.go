@@ -25,6 +25,9 @@ func (b *Store) AllowReplays(forks chain.Fork) bool {
 	return b.rules.replayable.Swap(uint64(forks)) != uint64(forks)
 }
 
+// AllowReturningHolders takes whether the anchor's log has switched that on. It reports a change.
+func (b *Store) AllowReturningHolders(on bool) bool { return b.rules.returningHolders.Swap(on) != on }
+
 // HeadOwed returns the arrears of the head state.
 func (b *Store) HeadOwed() ledger.Owed { return b.head.Load().Owed() }
 
@@ -64,8 +67,8 @@ func (r *rules) admitReplay(batch *chain.Batch, book *chain.RuleBook) error {
 	if err != nil {
 		return invalid(batch, "%v", err)
 	}
-	if uint64(replay.Arrears.Fork) >= r.replayable.Load() || !r.mayCharge(replay.Fees, batch.Header.Time, book) {
-		return fmt.Errorf("batch %d is %w: it replays a fork or charges a fee that the log lacks: %w", batch.Header.Seq, ErrInvalid, ErrNotEnacted)
+	if uint64(replay.Arrears.Fork) >= r.replayable.Load() || !r.mayCharge(replay.Fees, batch.Header.Time, book) || (replay.KeepsOpen && !r.returningHolders.Load()) {
+		return fmt.Errorf("batch %d is %w: it replays a fork, charges a fee or needs a protocol that the log lacks: %w", batch.Header.Seq, ErrInvalid, ErrNotEnacted)
 	}
 	return nil
 }
@@ -143,7 +146,7 @@ func (b *Store) BuildInstalment(parent chain.BatchRef, at chain.Time, in *chain.
 			orphans[i].Fees = head.Book().Rules().Fees()
 		}
 	}
-	replayed, err := head.Replay(b.chainID, at, in, orphans)
+	replayed, err := head.Replay(b.chainID, at, in, orphans, b.rules.returningHolders.Load())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}

@@ -152,7 +152,7 @@ var revokedStories = map[string]func(*newFork){
 		f.replay(2)
 		f.want(pays, rent, goods)
 	},
-	"behind a missing orphan, an order waits five minutes, and a nonce only for the silence": func(f *newFork) {
+	"behind a missing orphan, an order waits for it, and a nonce only for the silence": func(f *newFork) {
 		order, byNonce, funded := f.order(0, "rent", 1, 5), f.pay(2, 1, 5, 0), f.pay(3, 1, balance+5, 0)
 		f.owe(paid(f.pay(4, 3, 100, 0)))
 		f.owe(paid(order), paid(byNonce), paid(funded))
@@ -161,25 +161,38 @@ var revokedStories = map[string]func(*newFork){
 		f.want(waits, byNonce)
 		f.replay(1)
 		f.want(pays, byNonce)
+		f.skip(chain.OrderLife - time.Minute)
+		f.replay(3)
+		f.want(waits, order, funded)
+		delete(f.missing, 1)
+		f.replay(1)
+		f.want(pays, order, funded)
+	},
+	"on protocol 8 it waits five minutes, as it does at the voters of the last release": func(f *newFork) {
+		f.Store.AllowReturningHolders(false)
+		f.voter.AllowReturningHolders(false)
+		order, funded := f.order(0, "rent", 1, 5), f.pay(3, 1, balance+5, 0)
+		f.owe(paid(f.pay(4, 3, 100, 0)))
+		f.owe(paid(order), paid(funded))
+		f.missing[1] = true
+		f.replay(13)
 		f.skip(ledger.HoleWait - 5*time.Second)
 		f.replay(3)
 		f.want(waits, order)
 		f.replay(3)
 		f.want(pays, order)
 		f.want(waits, funded)
-		delete(f.missing, 1)
-		f.replay(1)
-		f.want(pays, funded)
 	},
-	"one whose money never comes fails after five minutes, so that its sender can go on": func(f *newFork) {
+	"one whose money never comes fails only at its last call, and its sender's next does not expire behind it": func(f *newFork) {
 		funded, next := f.pay(3, 1, balance+5, 0), f.pay(3, 1, 5, 1)
 		f.owe(paid(f.pay(4, 3, 100, 0)))
 		f.owe(paid(funded), paid(next))
-		f.missing[1], f.givesUp = true, true
+		f.missing[1] = true
 		f.replay(30)
+		f.skip(chain.MaxExpiry - 65*time.Second)
+		f.replay(3)
 		f.want(waits, funded)
-		f.skip(ledger.HoleWait)
-		f.replay(1)
+		f.replay(5)
 		f.want(fails, funded)
 		f.want(pays, next)
 	},

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
@@ -30,6 +31,8 @@ type trouble struct {
 	feeAccountSpends bool
 	// hole has one orphan come only after the pause has ended.
 	hole bool
+	// returns has the holder die and come back several times, each time with some more of the orphans.
+	returns bool
 	// transactions has the wallets that take orders mostly sign those.
 	transactions bool
 	// authorities has them migrate, change their controllers, and let others draw on holds.
@@ -157,6 +160,9 @@ func (s *story) replayOn(f *newFork) {
 	if s.feesChange {
 		f.amend(func(rules *chain.LedgerRules) { rules.Fee, rules.FeeAccount = 9, f.Wallets[bank].Public() })
 	}
+	if s.returns {
+		s.comeAndGo(f)
+	}
 	for f.missing[3] = s.hole; len(f.orphans) < len(s.orphans); f.replay(s.dice.IntN(2)) {
 		f.orphans = s.orphans[:min(len(f.orphans)+1+s.dice.IntN(3), len(s.orphans))]
 	}
@@ -170,6 +176,23 @@ func (s *story) replayOn(f *newFork) {
 			return
 		}
 	}
+}
+
+// comeAndGo ends with all the orphans in reach, within the life of any of their entries.
+func (s *story) comeAndGo(f *newFork) {
+	f.orphans, f.allowance = s.orphans, time.Minute
+	for _, o := range s.orphans {
+		f.missing[o.Seq] = true
+	}
+	for _, absence := range s.dice.Perm(3) {
+		for _, o := range s.orphans {
+			f.missing[o.Seq] = f.missing[o.Seq] && s.dice.IntN(4) > 0
+		}
+		f.replay(2 + s.dice.IntN(16))
+		f.skip([]time.Duration{0, 6 * time.Minute, 7 * time.Minute}[absence])
+		f.replay(4)
+	}
+	clear(f.missing)
 }
 
 func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) { tellStories(t, 8) }
@@ -189,7 +212,9 @@ func tellStories(t *testing.T, seeds uint64) {
 		"transactions, and the fee account spends": {transactions: true, feeAccountSpends: true, feesChange: true},
 		"authorities and gaps":                     {transactions: true, authorities: true, gaps: true}, "authorities, and an orphan is late": {transactions: true, authorities: true, hole: true},
 		"authorities and changed fees": {transactions: true, authorities: true, feeAccountSpends: true, feesChange: true},
-		"transactions and gaps":        {transactions: true, gaps: true}, "transactions, gaps and a fee account": {transactions: true, gaps: true, feeAccountSpends: true},
+		"the holder comes and goes":    {returns: true}, "transactions, and the holder comes and goes": {transactions: true, returns: true},
+		"authorities, and the holder comes and goes": {transactions: true, authorities: true, returns: true},
+		"transactions and gaps":                      {transactions: true, gaps: true}, "transactions, gaps and a fee account": {transactions: true, gaps: true, feeAccountSpends: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

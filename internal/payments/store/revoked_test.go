@@ -25,7 +25,6 @@ type newFork struct {
 	orphans   []*ledger.Orphan
 	missing   map[uint64]bool
 	allowance time.Duration
-	givesUp   bool
 	// ended has the result of each payment that has entered, and charged its fees.
 	ended   map[chain.Hash]chain.Result
 	charged map[chain.Hash]uint64
@@ -38,6 +37,7 @@ func forkOf(t *testing.T, newChain func() *historytest.Chain) *newFork {
 	}
 	for _, s := range []*store.Store{f.Store, f.voter} {
 		s.AllowReplays(2)
+		s.AllowReturningHolders(true)
 		s.AllowTransactions(true)
 	}
 	return f
@@ -120,8 +120,9 @@ func (f *newFork) arrears() *chain.Arrears { return f.Store.HeadOwed().Of(0) }
 func (f *newFork) pauses() bool { return f.Store.HeadOwed().Pauses() }
 
 // instalment reads from one orphan through another, and names the newest as the tip if the ledger does not.
+// It gives up on missing orphans, as a proposer of protocol 8 would, which must change nothing.
 func (f *newFork) instalment(first, last uint64) *chain.Instalment {
-	in, tip := &chain.Instalment{First: first, Last: last, GivesUp: f.givesUp, Allowance: f.allowance}, uint64(len(f.orphans))
+	in, tip := &chain.Instalment{First: first, Last: last, GivesUp: true, Allowance: f.allowance}, uint64(len(f.orphans))
 	if a := f.arrears(); a == nil || a.Tip.Seq < tip {
 		in.Tip, in.From, in.Extends = chain.BatchRef{ID: chain.Hash{1}, Seq: tip}, 1, a != nil
 	}

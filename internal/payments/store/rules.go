@@ -19,7 +19,8 @@ type rules struct {
 	first                  chain.LedgerRules
 	yielding, transactions atomic.Bool
 	// replayable counts the forks that may have arrears.
-	replayable atomic.Uint64
+	replayable       atomic.Uint64
+	returningHolders atomic.Bool
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange

@@ -58,6 +58,7 @@ func (m *Mandates) Step() {
 	}
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
 	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched
+	switched = m.Store.AllowReturningHolders(m.Anchor.Allows(release.ReturningHolders)) || switched
 	if m.Anchor.Allows(release.Replays) {
 		switched = m.Store.AllowReplays(m.Anchor.Fork()) || switched
 	}

@@ -53,6 +53,7 @@ type Orphans struct {
 	// rested is the ledger as it last rested, and instalments are those that have lately been proposed.
 	rested         replay.Ledger
 	instalments    []*instalment
+	searched       *search
 	askedUnheardAt chain.Time
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool

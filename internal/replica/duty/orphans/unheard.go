@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/reset/reports"
 )
@@ -13,14 +12,14 @@ import (
 // askUnheardEvery spaces out the requests for reports, which nobody repeats once a carry has ended.
 const askUnheardEvery = 2 * time.Second
 
-// unheard returns the time of the last reset, while it may have revoked payments that this node has not read. Like any
-// missing orphans, those of an old set that never reports are waited for only so long.
+// unheard returns the time of the last reset, while it may have revoked payments that this node has not read, and while
+// an order from before it may be alive.
 func (o *Orphans) unheard() chain.Time {
 	if o.Fork() == 0 {
 		return 0
 	}
 	reset, told := o.View.OpenedAt(o.Fork()), o.Reports.QuorumTold() > reports.Untold
-	if (told && !o.Replay.LacksOrphans()) || o.Now().Sub(reset) >= ledger.HoleWait {
+	if (told && !o.Replay.LacksOrphans()) || o.Now().Sub(reset) >= chain.OrderLife {
 		return 0
 	}
 	if !told && !o.Carrying() && o.Clock.Every(&o.askedUnheardAt, askUnheardEvery) {

@@ -46,6 +46,8 @@ type Input struct {
 	Enacted []chain.LedgerChange
 	// Plain says that the chain's protocol has no arrears.
 	Plain bool
+	// Resumes says that it has returning holders.
+	Resumes bool
 }
 
 // A Ledger is what the state after a batch says.

@@ -137,7 +137,7 @@ func TestWhatAVoterMakesOfAnInstalment(t *testing.T) {
 	}
 }
 
-// Five minutes after the last orphan came, the entries behind a hole stop waiting for it.
+// On protocol 8, five minutes after the last orphan came, the orders behind a hole stop waiting for it.
 func TestNoProposerTakesAnOrphanThatAVoterHasForAHole(t *testing.T) {
 	r := newRig(t)
 	headers, _ := r.part(3, 4, true)

@@ -27,6 +27,8 @@ type parted struct {
 	restated *chain.Fees
 	// settled says that nothing in it can enter, and owed that the ledger's arrears list it.
 	settled, owed bool
+	// guarded says that it is owed, and that an instalment has read it. So a quorum has, and proposers can get it.
+	guarded bool
 	// evicted says that it was read, and that there was then no room for it.
 	evicted bool
 	// traced is the last pass of trace that led to it.
@@ -184,7 +186,7 @@ func (p *plan) settleByArrears() {
 	p.unmatched, p.changed = false, true
 	p.noteSettled(p.ledger.Tip)
 	for _, b := range p.known {
-		b.owed = false
+		b.guarded, b.owed = b.guarded && b.owed, false
 	}
 	for _, l := range p.lines {
 		a := p.arrearsOf(l)
@@ -194,7 +196,7 @@ func (p *plan) settleByArrears() {
 			}
 			p.sure = true
 			if a.Owes(b.header.Seq) {
-				b.owed = true
+				b.owed, b.guarded = true, b.header.Seq < a.Next && (b.guarded || b.header.Seq >= a.Passed)
 			} else {
 				b.settled, b.open, b.body = true, nil, nil
 			}

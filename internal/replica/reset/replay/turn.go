@@ -263,22 +263,21 @@ func (t *Turn) naming(l *line, in chain.Instalment, round Round) []Try {
 // windows returns a try for each run of owed orphans that is in memory.
 func (t *Turn) windows(l *line, a *chain.Arrears, in chain.Instalment, round Round) (tries []Try) {
 	now := chain.Moment{Seq: t.ledger.Tip.Seq + 1, Time: t.view.Now}
-	owed, evicted, waiting := a.Owed(a.From, a.Tip.Seq), false, false
+	owed, evicted := a.Owed(a.From, a.Tip.Seq), false
 	for i, seq := range owed {
-		in.GivesUp = i > 0 && !waiting
 		if b := l.at(seq); b != nil {
-			evicted, waiting = evicted || (b.evicted && seq < a.Window), waiting || l.waits(seq)
+			evicted = evicted || (b.evicted && seq < a.Window)
 		}
 		begins := i == 0 || !l.isRead(owed[i-1]) || (owed[i-1] < a.Window && seq >= a.Window)
 		in.First = seq
-		if !begins || !l.isRead(seq) || len(tries) == mostWindows || (ledger.LeavesOut(a, &in) && !ledger.Silent(a, now)) || passesWhatIsHere(l, a, &in, now.Time) {
+		if !begins || !l.isRead(seq) || len(tries) == mostWindows || (ledger.LeavesOut(a, &in, t.in.Resumes) && !ledger.Silent(a, now)) || t.passesWhatIsHere(l, a, &in, now.Time) {
 			continue
 		}
 		if try := t.window(l, a, in, round); try.Last > 0 && (t.view.Now >= t.restUntil || try.Last >= a.Next) {
 			tries = append(tries, try)
 		}
 	}
-	in.First, in.GivesUp = a.FirstOwed(a.From), false
+	in.First = a.FirstOwed(a.From)
 	if evicted && now.Time.Sub(a.Last.Time) >= revisitAfter {
 		tries = append(tries, Try{Instalment: in, Anyway: true})
 	}

@@ -38,7 +38,7 @@ func (v *Voter) Orphans(parent chain.BatchRef, at chain.Time, in *chain.Instalme
 		return nil, view.Accept // so a pause can end with no certificate, header or orphan
 	}
 	l := v.lineThrough(in.Fork, a.Tip)
-	if l == nil || v.unsure || passesWhatIsHere(l, &a, in, at) {
+	if l == nil || v.unsure || v.passesWhatIsHere(l, &a, in, at) {
 		return nil, view.Wait
 	}
 	if in.SetsTip() {
@@ -52,20 +52,31 @@ func (v *Voter) Orphans(parent chain.BatchRef, at chain.Time, in *chain.Instalme
 	return v.orphansOf(l, seqs), view.Accept
 }
 
+// Guarded returns the orphans whose payments no fresh batch after the ledger's may take anything from. Others don't count,
+// since a hostile old set could show them to the voters alone, and so fail honest turns.
+func (v *Voter) Guarded() (orphans []*ledger.Orphan) {
+	for _, l := range v.lines {
+		for _, b := range l.batches {
+			if b.owed && b.guarded && b.open != nil {
+				orphans = append(orphans, b.open)
+			}
+		}
+	}
+	return orphans
+}
+
 // passesWhatIsHere reports that an instalment takes an orphan for a hole which this node has, and can serve.
 // While the ledger waits for holes, that changes no entry's result.
-func passesWhatIsHere(l *line, a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
-	if in.SetsTip() || ledger.WaitsForHoles(a, in, at) {
+func (v *Voter) passesWhatIsHere(l *line, a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
+	if in.SetsTip() || ledger.WaitsForHoles(a, in, at, v.in.Resumes) {
 		return false
 	}
 	before := a.Owed(a.From, max(in.First, 1)-1)
-	if !in.GivesUp && len(before) > 0 {
-		before = before[len(before)-1:] // a hole or the window may part it from the others
-		if before[0] < a.Window && in.First >= a.Window {
-			return false
-		}
+	if len(before) == 0 {
+		return false
 	}
-	return slices.ContainsFunc(before, l.waits)
+	last := before[len(before)-1] // a hole or the window may part it from the others
+	return (last >= a.Window || in.First < a.Window) && l.waits(last)
 }
 
 // allowance is what this node would give a fork's pauses: the least, and what the carry has left. Arrears that a hostile

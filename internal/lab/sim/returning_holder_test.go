@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// revokeBursts has a quiet chain's orphans, with empty batches between those that hold a payment each.
+func (w *world) revokeBursts(count uint64) (holder *node, revoked []*payment) {
+	w.wallets.stopped = true
+	release := w.holdProofs()
+	for nonce := range count {
+		revoked = append(revoked, w.smallPayment(1, nonce))
+		w.commitApart(revoked[nonce])
+	}
+	revoked = append(revoked, w.smallPayment(2, 0))
+	w.commitApart(revoked[count])
+	w.commitBlocks(3)
+	w.resetWithoutHolders(release)
+	w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
+	return w.nodes[0], revoked
+}
+
+// The empty batches can be read with no holder, so all that it has left unsent are holes when it returns.
+func TestAHolderThatDiesAndReturnsLosesNoPaymentToARival(t *testing.T) {
+	t.Parallel()
+	once(t, 0, blockedOrphans, func(w *world) {
+		holder, revoked := w.revokeBursts(6)
+		w.dripOrphans(holder, time.Second)
+		holder.start()
+		w.within(time.Minute, "the replay begins", func() bool { return w.entered(revoked[0]) })
+		holder.kill()
+
+		fresh, began := w.smallPayment(3, 0), w.now
+		w.nodes[4].process.submit(fresh)
+		w.within(2*time.Minute, "a new payment commits", func() bool { return w.hasCommitted(fresh) })
+		w.expect(w.now.Sub(began) < documentedSilence+5*time.Second, "it waited %v", w.now.Sub(began))
+		paused := false
+		w.runUntil(time.Minute, func() bool { paused = paused || w.isPaused(); return false })
+		w.expect(!paused, "another hole has begun another pause")
+
+		back := slices.IndexFunc(revoked, func(p *payment) bool { return !w.entered(p) })
+		w.expect(back < 3, "the holder died too late")
+		holder.start()
+		w.within(time.Minute, "the replay goes on", func() bool { return w.entered(revoked[back]) })
+		last := revoked[len(revoked)-1]
+		w.nodes[4].process.submit(w.signPayment(2, chain.Payment{To: last.To, Amount: last.Amount + 1, Expires: last.Expires}))
+		w.within(time.Minute, "every revoked payment is back", func() bool { return w.allEntered(revoked) })
+	})
+}
