@@ -20,7 +20,7 @@ func TestAStolenKeyProvesNothingAfterTheHandover(t *testing.T) {
 	thief, running := net.Thief(), net.Client(net.URLs[0])
 	wallet := must.Get(running.OpenWallet(devnettest.Wallet(0), folder))
 	pay := func() chain.Hash {
-		return must.Get(wallet.Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 1}, client.Final)).Receipt.ID
+		return must.Get(wallet.Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(1).Public(), Amount: 1}, client.Final)).Receipt.ID
 	}
 	proves := func(who string, c *client.Client, id chain.Hash) {
 		t.Helper()
@@ -77,7 +77,7 @@ func TestOpenAnOldReceiptNeedsTheAnchorAfterAHandover(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	wallet := must.Get(net.Client(net.URLs[0]).OpenWallet(devnettest.Wallet(0), t.TempDir()))
-	paid := must.Get(wallet.Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 1}, client.Final))
+	paid := must.Get(wallet.Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(1).Public(), Amount: 1}, client.Final))
 	told := must.Get(client.New(client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, AnchorKey: net.ReplaceAnchorKey(), Nodes: net.URLs}))
 	defer told.Close()
 	net.Process(devnet.Anchor).Kill()

@@ -69,7 +69,7 @@ func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing
 	net.Release()
 	must.Pass(t, errors.Join(net.Process(1).Resume(), net.Process(3).Resume()))
 	repeats.Wait()
-	must.Get(device().Pay(ctx, client.Order{To: payee, Amount: 100_000}, client.Final))
+	must.Get(device().Pay(ctx, client.Order{Key: client.NewID(), To: payee, Amount: 100_000}, client.Final))
 	if account := must.Get(net.Client().Account(ctx, payee)); account.Committed.Balance != 101_111 {
 		t.Errorf("the payee has %d, want 101111", account.Committed.Balance)
 	}

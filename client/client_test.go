@@ -34,7 +34,7 @@ func TestThroughAReset(t *testing.T) {
 	wallet, order := c.Wallet(devnettest.Wallet(0)), client.Order{To: payee, Amount: 1}
 
 	net.Hold()
-	before, err := wallet.Pay(ctx, order, client.Committed)
+	before, err := wallet.Pay(ctx, anew(order), client.Committed)
 	must.Pass(t, err)
 	if r := before.Receipt; r.Status != chain.StatusCommitted || r.Fork != 0 || r.Height == 0 {
 		t.Fatalf("with proofs held, got %+v", r)
@@ -51,7 +51,7 @@ func TestThroughAReset(t *testing.T) {
 	sent := uint64(1)
 	for afterReset := 0; afterReset < 5; sent++ {
 		payers.Go(func() error {
-			outcome, err := wallet.Pay(ctx, order, client.Final)
+			outcome, err := wallet.Pay(ctx, anew(order), client.Final)
 			if err == nil && outcome.Receipt.Status != chain.StatusFinal {
 				t.Errorf("got %+v", outcome.Receipt)
 			}
@@ -108,7 +108,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	order := client.Order{To: devnettest.Wallet(9).Public(), Amount: 1}
 	pays := func(t *testing.T, w *client.Wallet) {
 		t.Helper()
-		outcome, err := w.Pay(ctx, order, client.Committed)
+		outcome, err := w.Pay(ctx, anew(order), client.Committed)
 		if err != nil || !outcome.Receipt.Status.Paid() {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
@@ -117,11 +117,11 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	t.Run("a key is refused until it has an account", func(t *testing.T) {
 		key := keys.Generate()
 		w := c.Wallet(key)
-		_, err := w.Pay(ctx, order, client.Committed)
+		_, err := w.Pay(ctx, anew(order), client.Committed)
 		if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != api.CodeUnknownSender {
 			t.Fatalf("got %v", err)
 		}
-		_, err = c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: key.Public(), Amount: 100}, client.Committed)
+		_, err = c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: key.Public(), Amount: 100}, client.Committed)
 		must.Pass(t, err)
 		pays(t, w)
 	})
@@ -141,7 +141,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		if _, err := c.ByNonce(ctx, p.From, 1); !errors.Is(err, client.ErrUnknown) {
 			t.Errorf("an unused nonce gave %v", err)
 		}
-		if _, err := w.Pay(ctx, order, client.Final); !errors.Is(err, client.ErrMigrate) {
+		if _, err := w.Pay(ctx, anew(order), client.Final); !errors.Is(err, client.ErrMigrate) {
 			t.Errorf("a key that pays by nonce gave %v", err)
 		}
 		must.Pass(t, w.Migrate(ctx, func(context.Context, uint64, bool) ([]tx.Import, error) { return nil, nil }))
@@ -170,10 +170,10 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	})
 	t.Run("without the anchor, final is proven, and committed needs the witnesses", func(t *testing.T) {
 		w := c.Wallet(devnettest.Wallet(3))
-		final, err := w.Pay(ctx, order, client.Final)
+		final, err := w.Pay(ctx, anew(order), client.Final)
 		must.Pass(t, err)
 		net.Hold()
-		committed, err := w.Pay(ctx, order, client.Committed)
+		committed, err := w.Pay(ctx, anew(order), client.Committed)
 		must.Pass(t, err)
 		net.Process(devnet.Anchor).Kill()
 		_, err = c.Wait(ctx, final.Receipt.ID, client.Final)
@@ -207,4 +207,10 @@ func TestBadInputIsRefusedBeforeAnyCall(t *testing.T) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}
+}
+
+// anew returns another debt with the same terms.
+func anew(order client.Order) client.Order {
+	order.Key = client.NewID()
+	return order
 }

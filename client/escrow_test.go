@@ -21,7 +21,7 @@ func TestNoNodeHoldsUpAClaimOrARepeatedDeposit(t *testing.T) {
 	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
 	deposit := api.Deposit{ID: "wire", To: owner.Public(), Amount: 5}
 	id := net.Deposit(deposit)
-	must.Get(net.Client().Wallet(owner).Withdraw(net.Context, client.Order{Amount: 70}))
+	must.Get(net.Client().Wallet(owner).Withdraw(net.Context, client.Order{Key: client.NewID(), Amount: 70}))
 
 	padding := mock(t, map[string]any{"/exit": func(w http.ResponseWriter, r *http.Request) {
 		var proof chain.ExitProof

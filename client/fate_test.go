@@ -15,7 +15,7 @@ func TestANodeThatProvesTooLittleIsNotTheLastWord(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	net.Hold()
-	paid := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: keys.Generate().Public()}, client.Committed))
+	paid := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: keys.Generate().Public()}, client.Committed))
 	liar := claiming(t, chain.StatusCommitted, fetchProof(t, net.URLs[0], paid.Receipt.ID))
 	net.Release()
 	must.Get(net.Client(net.URLs[0]).Wait(net.Context, paid.Receipt.ID, client.Final))

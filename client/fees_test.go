@@ -24,7 +24,7 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	ctx, c, bob, collector := net.Context, net.Client(), devnettest.Wallet(1).Public(), keys.Generate().Public()
 	payer := c.Wallet(devnettest.Wallet(0))
 	pay := func(to chain.Key) client.Outcome {
-		return must.Get(payer.Pay(ctx, client.Order{To: to, Amount: 10}, client.Final))
+		return must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: to, Amount: 10}, client.Final))
 	}
 	change := func(fee uint64, set chain.Settings) {
 		net.ChangeRules(set)

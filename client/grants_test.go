@@ -161,7 +161,7 @@ func TestATreasury(t *testing.T) {
 		if now := must.Get(w.client().Controller(w.soon(), payer.Public())); !now.Equal(*anyOf(2, ann, bob, hot)) {
 			w.Errorf("the controller is %v", now)
 		}
-		w.refuses(nil, "needs a To")(w.as(ann, bob).Withdraw(w.soon(), Order{Amount: 3}))
+		w.refuses(nil, "needs a To")(w.as(ann, bob).Withdraw(w.soon(), Order{Key: newID(w.clock()), Amount: 3}))
 		w.hasPaid(2)
 	})
 	tell(t, "believes no stale controller", func(w *world) {
@@ -288,7 +288,7 @@ func TestASubscriptionHasIDsOfItsOwn(t *testing.T) {
 		w.grants("music", music)
 		w.cancels(w.device(), order, Cancelled)
 		w.pays(w.shop("music"), order)
-		w.refuses(tx.RefusedScope, "may pay only")(w.shop("music").Pay(w.soon(), Order{To: sponsor.Public(), Amount: 1}, Final))
+		w.refuses(tx.RefusedScope, "may pay only")(w.shop("music").Pay(w.soon(), Order{Key: newID(w.clock()), To: sponsor.Public(), Amount: 1}, Final))
 		w.done(w.device().EndGrant(w.soon(), "music"))
 		w.pays(w.shop("music"), order)
 		w.done(w.shop("music").Show(w.soon(), order))

@@ -205,7 +205,7 @@ func TestLyingNodes(t *testing.T) {
 		payer++
 		t.Run("fails over from a node that "+name, func(t *testing.T) {
 			urls := []string{mock(t, first), net.URLs[0], net.URLs[1]}
-			outcome, err := quick(t, net, urls...).Wallet(devnettest.Wallet(payer)).Pay(ctx, client.Order{To: payee, Amount: 1}, client.Committed)
+			outcome, err := quick(t, net, urls...).Wallet(devnettest.Wallet(payer)).Pay(ctx, client.Order{Key: client.NewID(), To: payee, Amount: 1}, client.Committed)
 			if err != nil || outcome.Receipt.Status != chain.StatusCommitted {
 				t.Fatalf("got %+v, %v", outcome, err)
 			}

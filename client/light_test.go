@@ -20,7 +20,7 @@ func TestOneNodeCanProveABalanceAndCannotForgeOrReplayOne(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	payee, honest := keys.Generate().Public(), net.Client(net.URLs[0])
 	payAndProve := func(want uint64) (p receiptproof.Balance) {
-		_, err := honest.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: payee, Amount: 10}, client.Final)
+		_, err := honest.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: payee, Amount: 10}, client.Final)
 		must.Pass(t, err)
 		if proven, err := honest.ProvenAccount(net.Context, payee); err != nil || proven.Balance != want {
 			t.Fatalf("got %+v, %v; want a balance of %d", proven, err, want)

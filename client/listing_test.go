@@ -49,7 +49,7 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 	ctx, bob := net.Context, keys.Generate().Public()
 	var paid []client.Outcome
 	for _, amount := range []uint64{100, 5000, 7} {
-		paid = append(paid, must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: amount}, client.Final)))
+		paid = append(paid, must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: amount}, client.Final)))
 	}
 	for _, url := range net.URLs {
 		must.Get(net.Client(url).Wait(ctx, paid[2].Receipt.ID, client.Final))
@@ -178,9 +178,9 @@ func TestALoneNodesPageDoesNotWaitForFinality(t *testing.T) {
 	t.Parallel()
 	net, bob := devnettest.Start(t, time.Minute), keys.Generate().Public()
 	payer := net.Client().Wallet(devnettest.Wallet(0))
-	must.Get(payer.Pay(net.Context, client.Order{To: bob, Amount: 5}, client.Final))
+	must.Get(payer.Pay(net.Context, client.Order{Key: client.NewID(), To: bob, Amount: 5}, client.Final))
 	net.Hold()
-	id := must.Get(payer.Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Committed)).Receipt.ID
+	id := must.Get(payer.Pay(net.Context, client.Order{Key: client.NewID(), To: bob, Amount: 7}, client.Committed)).Receipt.ID
 	must.Get(net.Client(net.URLs[0]).Wait(net.Context, id, client.Committed))
 	ctx, cancel := context.WithTimeout(net.Context, 20*time.Second)
 	defer cancel()

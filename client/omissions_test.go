@@ -49,7 +49,7 @@ func TestANodeUnderTwoURLsIsOneWitness(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	ctx, bob := net.Context, keys.Generate().Public()
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: 5000}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 5000}, client.Final))
 	inflating := func() string {
 		return through(t, net.URLs[0], func(_ string, body []byte) []byte {
 			return []byte(strings.ReplaceAll(string(body), `"5000"`, `"9000"`))
@@ -87,10 +87,10 @@ func TestAStatementDoesNotEndWhereAStaleNodeStopped(t *testing.T) {
 		oldProof.CompareAndSwap(nil, &body)
 		return *oldProof.Load()
 	})
-	must.Get(payer.Pay(ctx, client.Order{To: bob, Amount: 7}, client.Final))
+	must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 7}, client.Final))
 	must.Get(net.Client(net.URLs[0]).ProvenAccount(ctx, bob))
 	must.Get(http.Get(stale + "/v1/accounts/" + bob.String() + "/proof")).Body.Close() //nolint:bodyclose // it is closed here
-	id := must.Get(payer.Pay(ctx, client.Order{To: bob, Amount: 5000}, client.Final)).Receipt.ID
+	id := must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 5000}, client.Final)).Receipt.ID
 	for _, url := range net.URLs {
 		must.Get(net.Client(url).Wait(ctx, id, client.Final))
 	}
@@ -107,7 +107,7 @@ func TestWhatNodesLeaveOutOfTheirLists(t *testing.T) {
 	ctx, c, owner := net.Context, net.Client(), devnettest.Wallet(0).Public()
 	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100000"})
 	must.Get(c.Wait(ctx, net.Deposit(api.Deposit{ID: "wire", To: owner, Amount: 500}), client.Final))
-	must.Get(c.Wallet(devnettest.Wallet(0)).Withdraw(ctx, client.Order{To: owner, Amount: 1200}))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Withdraw(ctx, client.Order{Key: client.NewID(), To: owner, Amount: 1200}))
 	must.Get(c.Claim(ctx, owner))
 	var claimed client.Statement
 	devnettest.Eventually(t, "the claim made", func() bool {
@@ -163,7 +163,7 @@ func TestANodeThatIsDownStopsNoStatementThatOneArchiveCanProve(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	bob := devnettest.Wallet(1).Public()
-	paid := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Final))
+	paid := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: bob, Amount: 7}, client.Final))
 	c := quick(t, net, net.URLs[0], prunedThrough(t, net.URLs[1], paid.Block.Height), downNode())
 	must.Get(c.Wait(net.Context, paid.Receipt.ID, client.Final))
 	if s, err := c.Statement(net.Context, bob, 0, math.MaxInt64); err != nil || len(s.Lines) != 1 {
@@ -176,7 +176,7 @@ func TestANewFeeAccountKeepsItsEarlierStatements(t *testing.T) {
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
 	ctx, c, heir := net.Context, net.Client(), keys.Generate().Public()
 	pay := func() client.Outcome {
-		return must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: heir, Amount: 100}, client.Final))
+		return must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: heir, Amount: 100}, client.Final))
 	}
 	until, paid := pay().Receipt.Time+1, uint64(100)
 	pay()
@@ -195,7 +195,7 @@ func TestOneNodeCannotHideADepositFromASubscription(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	bob, errDone := keys.Generate().Public(), errors.New("the last deposit has come")
 	for _, amount := range []uint64{100, 5000, 7} {
-		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: amount}, client.Final))
+		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: bob, Amount: amount}, client.Final))
 	}
 	liar := func() string {
 		return changingPages(t, net.URLs[0], func(page *api.AccountHistory) {
@@ -245,9 +245,9 @@ func TestAScanNeedsNoLaterBlock(t *testing.T) {
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
 	ctx, c, bob := net.Context, net.Client(), keys.Generate().Public()
-	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: 7}, client.Final))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 7}, client.Final))
 	end, _ := api.ParseCursor(must.Get(c.FinalCursor(ctx)))
-	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: 8}, client.Final))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 8}, client.Final))
 	withAGap := through(t, net.URLs[0], func(path string, body []byte) []byte {
 		var page api.Headers
 		if !strings.HasSuffix(path, "/headers") || json.Unmarshal(body, &page) != nil || page.Headers[0].Seq <= end.Seq {
@@ -266,7 +266,7 @@ func TestACursorFromTheFutureDoesNotSilenceASubscription(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	bob, errDone := keys.Generate().Public(), errors.New("a page has come")
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: bob, Amount: 7}, client.Final))
 	future := api.Cursor{Seq: 1 << 40}.String()
 	liar := changingPages(t, net.URLs[0], func(page *api.AccountHistory) { page.Next = future })
 	var list client.Watchlist

@@ -294,7 +294,7 @@ func TestAnOrderThatLacksMoneyStaysOpen(t *testing.T) {
 		if !errors.Is(err, ErrFunds) || errors.As(err, new(*Refusal)) {
 			w.Errorf("got %v", err)
 		}
-		w.pays(w.client().Wallet(w.truth.Wallets[2]), Order{To: payer.Public(), Amount: 1})
+		w.pays(w.client().Wallet(w.truth.Wallets[2]), Order{Key: newID(w.clock()), To: payer.Public(), Amount: 1})
 		w.pays(w.device(), order)
 		w.hasPaid(historytest.Balance)
 	})
@@ -566,6 +566,7 @@ func TestABadOrderIsRefusedBeforeAnyCall(t *testing.T) {
 			"1 to 200 bytes":   invoice(1).as(" "),
 			"spell alike":      invoice(1).as("a" + strings.Repeat("\u0316", 31)),
 			"needs a key":      w.dated(1).as(""),
+			"from NewID":       invoice(1).as(""),
 			"after 1970":       invoice(1).on(time.Unix(0, 0)),
 			"another date":     w.made(1).on(w.clock().Add(-time.Hour)),
 			"anyone could":     {Key: "a", Amount: 1},

@@ -102,7 +102,7 @@ func TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders(t *testing.T) {
 	net.Register()
 	net.AwaitFork(0, 1)
 	net.Release()
-	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(1)).Pay(ctx, client.Order{To: devnettest.Wallet(2).Public()}, client.Final))
+	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(1)).Pay(ctx, client.Order{Key: client.NewID(), To: devnettest.Wallet(2).Public()}, client.Final))
 
 	var headers atomic.Int64
 	var link sync.Mutex

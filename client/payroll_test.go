@@ -86,7 +86,7 @@ func TestAPayrollPaysEachRowOnce(t *testing.T) {
 		p := wages("wages", 1500, 5)
 		p.Rows = append(p.Rows, tx.Transfer{To: stranger, Amount: 1}, tx.Transfer{To: stranger, Amount: 2})
 		preview := must.Get(w.device().Preview(w.soon(), p))
-		w.pays(w.device(), Order{To: w.truth.Wallets[2].Public(), Amount: preview.Balance - preview.Needed() - 1})
+		w.pays(w.device(), Order{Key: newID(w.clock()), To: w.truth.Wallets[2].Public(), Amount: preview.Balance - preview.Needed() - 1})
 		w.with(func() { w.unanchored = true })
 		if o, err := w.device().PayPayroll(w.within(time.Second), p); !errors.Is(err, context.DeadlineExceeded) || o.State != Sent {
 			w.Errorf("it is %s: %v", o.State, err)
@@ -98,11 +98,11 @@ func TestAPayrollPaysEachRowOnce(t *testing.T) {
 	})
 	tell(t, "though another order takes the balance meanwhile", func(w *world) {
 		w.begins(p, 1)
-		w.pays(w.device(), Order{To: w.truth.Wallets[2].Public(), Amount: w.account().Account.Balance - 1})
+		w.pays(w.device(), Order{Key: newID(w.clock()), To: w.truth.Wallets[2].Public(), Amount: w.account().Account.Balance - 1})
 		if o := w.runs(w.device(), p, ErrFunds); o.State != Open || len(paidRows(p, o)) != 1000 {
 			w.Errorf("with no money for its fees it is %s, with %d rows", o.State, len(paidRows(p, o)))
 		}
-		w.pays(w.client().Wallet(w.truth.Wallets[2]), Order{To: payer.Public(), Amount: 2500})
+		w.pays(w.client().Wallet(w.truth.Wallets[2]), Order{Key: newID(w.clock()), To: payer.Public(), Amount: 2500})
 		w.runs(w.device(), p, nil)
 		w.hasPaidRows(p.Rows)
 	})

@@ -46,7 +46,7 @@ func TestAStatementIsWholeOrRefused(t *testing.T) {
 	ctx, c, bob := net.Context, net.Client(), keys.Generate().Public()
 	payer := c.Wallet(devnettest.Wallet(0))
 	for _, amount := range []uint64{100, 5000, 7} {
-		must.Get(payer.Pay(ctx, client.Order{To: bob, Amount: amount}, client.Final))
+		must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: amount}, client.Final))
 	}
 
 	t.Run("one node hides a deposit", func(t *testing.T) {
@@ -90,8 +90,8 @@ func TestAStatementIsWholeOrRefused(t *testing.T) {
 	t.Run("a deposit before the span is not anchored yet", func(t *testing.T) {
 		net.Hold()
 		carol := keys.Generate().Public() // who has no final account
-		must.Get(payer.Pay(ctx, client.Order{To: carol, Amount: 20}, client.Committed))
-		from := must.Get(payer.Pay(ctx, client.Order{To: bob, Amount: 20}, client.Committed)).Receipt.Time + 1
+		must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: carol, Amount: 20}, client.Committed))
+		from := must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: bob, Amount: 20}, client.Committed)).Receipt.Time + 1
 		devnettest.Eventually(t, "the span to end", func() bool { return chain.TimeOf(time.Now()) > from+1 })
 		for _, until := range []chain.Time{from + 1, math.MaxInt64} {
 			for _, account := range []chain.Key{bob, carol} {

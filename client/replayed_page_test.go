@@ -21,7 +21,7 @@ import (
 func TestLyingNodeRepeatsADeposit(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	payee := keys.Generate().Public()
-	_, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: payee, Amount: 10}, client.Final)
+	_, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: payee, Amount: 10}, client.Final)
 	must.Pass(t, err)
 	honest := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
 	liar := mock(t, map[string]any{"": func(w http.ResponseWriter, r *http.Request) {

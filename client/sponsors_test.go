@@ -19,8 +19,8 @@ import (
 func TestALoneNodeCannotHideASponsorsFeeAndAnEqualDeposit(t *testing.T) {
 	tell(t, "from a page", func(w *world) {
 		sponsor := keys.Generate()
-		w.pays(w.device(), Order{To: sponsor.Public(), Amount: 5})
-		w.pays(w.device(), Order{To: sponsor.Public(), Amount: 2})
+		w.pays(w.device(), Order{Key: newID(w.clock()), To: sponsor.Public(), Amount: 5})
+		w.pays(w.device(), Order{Key: newID(w.clock()), To: sponsor.Public(), Amount: 2})
 		envelope := txtest.Payer{Chain: w.truth.ChainID, Signer: payer}.Envelope("sponsored", w.account().Second)
 		envelope.Sponsor = &tx.Authority{Account: sponsor.Public()}
 		must.Get(w.client().Submit(w.soon(), txtest.Sign(envelope, tx.PayrollSteps(payrollOf("", 7).Rows), payer, sponsor)[0], Final))

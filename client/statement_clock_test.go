@@ -18,7 +18,7 @@ import (
 func TestAStatementsSpanEndsByTheNodesClocks(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	payee := devnettest.Wallet(9).Public()
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: payee, Amount: 1}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: payee, Amount: 1}, client.Final))
 	var ahead []string
 	for _, node := range net.URLs[:3] {
 		forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(node)))

@@ -37,7 +37,7 @@ func TestASubscriptionMissesNoAddressThatIsAddedWhileItReads(t *testing.T) {
 			if amount := <-amounts; amount > 0 {
 				address := keys.Generate().Public()
 				must.Do(list.Add(address))
-				if _, err := payer.Pay(net.Context, client.Order{To: address, Amount: amount}, client.Final); err != nil {
+				if _, err := payer.Pay(net.Context, client.Order{Key: client.NewID(), To: address, Amount: amount}, client.Final); err != nil {
 					t.Error(err)
 				}
 			}

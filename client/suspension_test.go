@@ -19,10 +19,10 @@ func TestAWalletChecksCertificatesWhileAValidatorIsSuspended(t *testing.T) {
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100, 15, 15, 15, 70}, Absent: 1})
 	net.SuspendAbsent()
 	wallet, order := net.Client().Wallet(devnettest.Wallet(3)), client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}
-	_, err := wallet.Pay(net.Context, order, client.Final)
+	_, err := wallet.Pay(net.Context, anew(order), client.Final)
 	must.Pass(t, err)
 	net.Hold()
-	committed, err := wallet.Pay(net.Context, order, client.Committed)
+	committed, err := wallet.Pay(net.Context, anew(order), client.Committed)
 	if err != nil || committed.Receipt.Status != chain.StatusCommitted {
 		t.Fatalf("got %+v, %v", committed, err)
 	}

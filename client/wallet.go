@@ -16,7 +16,7 @@ import (
 // A Wallet pays orders from one account. It keeps nothing, so any number of wallets may use a key at once, on any devices.
 // It is safe for concurrent use if its keys are.
 type Wallet struct {
-	// Placing, if set, is told the ID that Pay has made for an order with none. If it fails, nothing is signed.
+	// Placing, if set, lets Pay make an ID for an order with none, and must store it for a repeat. If it fails, nothing is signed.
 	Placing func(key string) error
 	// Sending, if set, is told of each signing before any node is. For a payroll that is its first step.
 	Sending func(*tx.Signed)
@@ -73,7 +73,7 @@ func (w *Wallet) Address() chain.Key { return w.base.Payer.Account }
 // Pay pays an order, and waits until its outcome is proven that firm. Check the outcome's status, since an earlier release may have dropped it.
 //
 // After a crash or an error, call it again with the same order, from anywhere. That gives the first outcome, and never pays twice.
-// An order with no Key gets one, which is in the outcome even with an error. A *Refusal means that this call has signed nothing.
+// A *Refusal means that this call has signed nothing.
 func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, error) {
 	return w.pay(ctx, order, want, nil)
 }
@@ -91,15 +91,15 @@ func (w *Wallet) pay(ctx context.Context, order Order, want Firmness, mayBegin f
 	return e.carryOut(ctx)
 }
 
-// place checks an order, and gives it an ID if it has none.
+// place checks an order, and gives it an ID if it has none and somebody will keep that.
 func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 	steps, err := order.steps()
 	if err != nil {
 		return nil, err
 	}
 	isNew := order.Key == ""
-	if isNew && !order.Placed.IsZero() {
-		return nil, errors.New("an order with a date needs a key, by which a repeat is known")
+	if isNew && (w.Placing == nil || !order.Placed.IsZero()) {
+		return nil, errors.New("an order needs a key, by which a repeat is known; give your own, or store one from NewID with the debt")
 	} else if isNew {
 		order.Key = newID(w.client.nodes.Recently(ctx))
 	}
@@ -107,7 +107,7 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 	if err == nil {
 		s.isNew, s.hints.WithdrawsTo, err = isNew, order.withdrawsTo, s.setSteps(steps)
 	}
-	if err == nil && isNew && w.Placing != nil {
+	if err == nil && isNew {
 		err = w.Placing(s.id)
 	}
 	return s, err

@@ -29,7 +29,7 @@ func TestEveryPanelOfTheDashboardHasData(t *testing.T) {
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("dashboard.json")), &dashboard))
 	net := devnettest.Start(t, time.Minute)
 	prometheus := scrape(t, net.URLs[0], net.Manifest.Anchor.API)
-	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 1}, client.Committed))
+	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(1).Public(), Amount: 1}, client.Committed))
 	queries := 0
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {

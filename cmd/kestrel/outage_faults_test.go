@@ -35,14 +35,14 @@ func TestAPaymentOutlastsALongSilenceOfItsNodeAndTheAnchor(t *testing.T) {
 	}))
 	defer c.Close()
 	wallet, payee := c.Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
-	must.Get(wallet.Pay(kestrels.Context, client.Order{To: payee, Amount: 1}, client.Final))
+	must.Get(wallet.Pay(kestrels.Context, client.Order{Key: client.NewID(), To: payee, Amount: 1}, client.Final))
 	before := must.Get(c.ProvenAccount(kestrels.Context, payee)).Balance
 
 	silent.Store(true)
 	time.AfterFunc(outage, func() { silent.Store(false) })
 	ctx, cancel := context.WithTimeout(kestrels.Context, outage+20*time.Second)
 	defer cancel()
-	_, err := wallet.Pay(ctx, client.Order{To: payee, Amount: 5}, client.Final)
+	_, err := wallet.Pay(ctx, client.Order{Key: client.NewID(), To: payee, Amount: 5}, client.Final)
 	must.Pass(t, err)
 	if gained := must.Get(c.ProvenAccount(kestrels.Context, payee)).Balance - before; gained != 5 {
 		t.Errorf("the payee gained %d", gained)

@@ -93,7 +93,7 @@ func TestManyAddressesAreCreditedAndToldThroughRestarts(t *testing.T) {
 		return func() { cancel(); must.Pass(t, <-done) }
 	}
 	pay := func(from *keys.Private, to chain.Key, amount, reference uint64) {
-		must.Get(c.Wallet(from).Pay(net.Context, client.Order{To: to, Amount: amount, Reference: reference}, client.Final))
+		must.Get(c.Wallet(from).Pay(net.Context, client.Order{Key: client.NewID(), To: to, Amount: amount, Reference: reference}, client.Final))
 	}
 	expect := func(what string, got func() map[uint64]uint64, want map[uint64]uint64) {
 		t.Helper()

@@ -71,7 +71,7 @@ func TestTheBatchesShowADepositThatAGapsOnlyGiverHides(t *testing.T) {
 
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
 	must.Pass(t, begin(ctx, all, book, nil, time.Second), book.credit("pruner", client.Page{FromHeight: 1, Next: now()}), book.skip("pruner"))
-	must.Get(honest.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: exchange, Amount: 10, Reference: 7}, client.Final))
+	must.Get(honest.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: exchange, Amount: 10, Reference: 7}, client.Final))
 	must.Pass(t, book.credit("pruner", client.Page{FromHeight: 2, Next: now()}), catchUp(ctx, liar.URL, all, all, book))
 	must.Pass(t, book.doubtUpTo(must.Get(all.FinalCursor(ctx))))
 	forges.Store(true)

@@ -54,6 +54,6 @@ func TestAGapWithEndlessPagesHoldsUpNoNewDeposit(t *testing.T) {
 		}
 	})
 	devnettest.Eventually(t, "the gap asked for", lied.Load)
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: exchange, Amount: 10, Reference: 7}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: exchange, Amount: 10, Reference: 7}, client.Final))
 	devnettest.Eventually(t, "the deposit credited", func() bool { return open().Balances[7] == 10 })
 }

@@ -61,7 +61,7 @@ func TestCreditsEachFinalDepositOnce(t *testing.T) {
 	}
 	pay := func(from int, to chain.Key, amount, customer uint64, want client.Firmness) {
 		t.Helper()
-		_, err := c.Wallet(devnettest.Wallet(from)).Pay(ctx, client.Order{To: to, Amount: amount, Reference: customer}, want)
+		_, err := c.Wallet(devnettest.Wallet(from)).Pay(ctx, client.Order{Key: client.NewID(), To: to, Amount: amount, Reference: customer}, want)
 		must.Pass(t, err)
 	}
 	expect := func(what string, want map[uint64]uint64) {
@@ -111,7 +111,7 @@ func TestOneExchangeAtATimeKeepsABook(t *testing.T) {
 	defer stop()
 	first := make(chan error, 1)
 	go func() { first <- keepBook(running, c, path, options{account: account}) }()
-	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: account, Amount: 5}, client.Final))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: account, Amount: 5}, client.Final))
 	devnettest.Eventually(t, "the first exchange's book", func() bool { _, err := os.Stat(path); return err == nil })
 
 	ended, end := context.WithCancel(net.Context)

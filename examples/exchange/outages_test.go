@@ -33,7 +33,7 @@ func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
 		})
 	}
 	deposit := func(customer uint64) {
-		must.Get(payer.Pay(ctx, client.Order{To: exchange, Amount: 10, Reference: customer}, client.Committed))
+		must.Get(payer.Pay(ctx, client.Order{Key: client.NewID(), To: exchange, Amount: 10, Reference: customer}, client.Committed))
 		readUntil("a deposit credited", urls, func() bool { return book.Balances[customer] == 10 })
 	}
 	deposit(0)

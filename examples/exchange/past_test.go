@@ -37,7 +37,7 @@ func TestAnAddedAddressIsCreditedWithWhatItWasPaidBefore(t *testing.T) {
 	path, sheet := filepath.Join(t.TempDir(), "book.json"), addressOf(1).String()+",1\n"
 	payer, want := net.Client().Wallet(devnettest.Wallet(0)), map[uint64]uint64{}
 	pay := func(customer int, amount uint64) {
-		must.Get(payer.Pay(net.Context, client.Order{To: addressOf(customer), Amount: amount}, client.Final))
+		must.Get(payer.Pay(net.Context, client.Order{Key: client.NewID(), To: addressOf(customer), Amount: amount}, client.Final))
 	}
 	runAt := func(urls ...string) {
 		t.Helper()
@@ -73,7 +73,7 @@ func TestARunWithNoWebhookKeepsItsCreditsForTheNext(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	path, o := filepath.Join(t.TempDir(), "book.json"), options{account: addressOf(1), hook: &webhook{url: net.URLs[0]}}
 	keepBookUntil(t, net.Client(), path, o, "a start", func(b *book) bool { return len(b.Cursors) > 0 })
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: o.account, Amount: 5}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: o.account, Amount: 5}, client.Final))
 	o.hook = nil
 	keepBookUntil(t, net.Client(), path, o, "the credit", func(b *book) bool { return b.Balances[0] == 5 })
 	if outbox := must.Get(openBook(path, net.Client().ChainID(), o.account)).Outbox; len(outbox) != 1 {
@@ -84,7 +84,7 @@ func TestARunWithNoWebhookKeepsItsCreditsForTheNext(t *testing.T) {
 func TestThePastIsInDoubtUnlessTwoNodesSayThatTheAddressIsNew(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	paid, unpaid := addressOf(1), addressOf(2)
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: paid, Amount: 5000}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: paid, Amount: 5000}, client.Final))
 	for name, c := range map[string]struct {
 		account chain.Key
 		urls    []string
@@ -115,7 +115,7 @@ func twoURLs(url string) []string {
 
 func TestANodeUnderTwoURLsIsNotItsOwnSecondWitness(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(1), Amount: 1}, client.Final))
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: addressOf(1), Amount: 1}, client.Final))
 	all := net.Client(append(twoURLs(net.URLs[0]), net.URLs[1])...)
 	book, final := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), all.ChainID(), addressOf(1))), must.Get(all.FinalCursor(net.Context))
 	must.Pass(t, book.beginAt(chainStart), book.doubtUpTo(final))
@@ -135,7 +135,7 @@ func TestTheBookRemembersThatTheAnchorsKeyWasReplaced(t *testing.T) {
 	path, shop := filepath.Join(t.TempDir(), "book.json"), addressOf(1)
 	key := net.ReplaceAnchorKey()
 	keepBookUntil(t, net.Client(), path, options{account: shop}, "the new key", func(b *book) bool { return b.AnchorKey == key })
-	id := must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: shop, Amount: 1}, client.Final)).Receipt.ID
+	id := must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: shop, Amount: 1}, client.Final)).Receipt.ID
 	net.Process(devnet.Anchor).Kill()
 
 	config := client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, Nodes: []string{net.Thief()}}
@@ -183,7 +183,7 @@ func TestASweepFromAnAddressThatIsGivenUpStaysNoDeposit(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	path, kept := filepath.Join(t.TempDir(), "book.json"), addressOf(8).String()+",8\n"
 	pay := func(from *keys.Private, customer int, amount uint64) {
-		must.Get(net.Client().Wallet(from).Pay(net.Context, client.Order{To: addressOf(customer), Amount: amount}, client.Final))
+		must.Get(net.Client().Wallet(from).Pay(net.Context, client.Order{Key: client.NewID(), To: addressOf(customer), Amount: amount}, client.Final))
 	}
 	pay(devnettest.Wallet(0), 7, 1000)
 	pay(keys.TestWallet("customer", 7), 8, 300)
@@ -205,7 +205,7 @@ func TestWhatAnEarlierReleasePassedOverWaitsForTheOperator(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	c, path := net.Client(net.URLs[1]), filepath.Join(t.TempDir(), "book.json")
 	pay := func(amount uint64) {
-		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(8), Amount: amount}, client.Final))
+		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: addressOf(8), Amount: amount}, client.Final))
 	}
 	pay(5000)
 	old, listed := must.Get(openBook(path, c.ChainID(), chain.Key{})), must.Get(customersIn(t, addressOf(8).String()+",8", chain.Key{}))
@@ -270,7 +270,7 @@ func TestAnUpgradeFindsWhatAnEarlierReleasePassedOver(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	c, path := net.Client(net.URLs[0]), filepath.Join(t.TempDir(), "book.json")
 	pay := func(amount uint64) {
-		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(8), Amount: amount}, client.Final))
+		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: addressOf(8), Amount: amount}, client.Final))
 	}
 	pay(5000)
 	old, listed := must.Get(openBook(path, c.ChainID(), chain.Key{})), must.Get(customersIn(t, addressOf(8).String()+",8", chain.Key{}))

@@ -31,7 +31,7 @@ func TestSmallPagesGetThroughWhereAFullOneTimesOut(t *testing.T) {
 		forward.ServeHTTP(w, r)
 	}))
 	defer link.Close()
-	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: exchange, Amount: 10, Reference: 7}, client.Final))
+	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: client.NewID(), To: exchange, Amount: 10, Reference: 7}, client.Final))
 	book, slow := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange)), net.Client(link.URL)
 	if must.Pass(t, catchUp(ctx, link.URL, slow, slow, book)); book.Balances[7] != 10 {
 		t.Errorf("it credited %v", book.Balances)
@@ -55,7 +55,7 @@ func TestPagesGrowAgainAfterAnOutage(t *testing.T) {
 	}))
 	defer link.Close()
 	direct := net.Client(net.URLs[0])
-	payer, order := direct.Wallet(devnettest.Wallet(0)), client.Order{To: exchange, Amount: 1, Reference: 7}
+	payer, order := direct.Wallet(devnettest.Wallet(0)), client.Order{Key: client.NewID(), To: exchange, Amount: 1, Reference: 7}
 	for range deposits - 1 {
 		must.Pass(t, direct.Send(ctx, net.Plain(devnettest.Wallet(0), order)))
 	}

@@ -115,7 +115,7 @@ func TestAStatementAddsUp(t *testing.T) {
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
 	s, c, alice, bob := shell{t, t.TempDir(), net.Dir}, net.Client(), devnettest.Wallet(0), keys.Generate()
 	pay := func(from *keys.Private, to chain.Key, amount uint64) time.Time {
-		outcome, err := c.Wallet(from).Pay(net.Context, client.Order{To: to, Amount: amount}, client.Final)
+		outcome, err := c.Wallet(from).Pay(net.Context, client.Order{Key: client.NewID(), To: to, Amount: amount}, client.Final)
 		must.Pass(t, err)
 		return time.UnixMilli(int64(outcome.Receipt.Time)).UTC()
 	}
@@ -164,7 +164,7 @@ func TestAStatementAddsUp(t *testing.T) {
 
 	// A span that has ended is exported whole or not at all.
 	net.Hold()
-	late := time.UnixMilli(int64(must.Get(wallet.Pay(net.Context, client.Order{To: bob.Public(), Amount: 7}, client.Committed)).Receipt.Time)).UTC()
+	late := time.UnixMilli(int64(must.Get(wallet.Pay(net.Context, client.Order{Key: client.NewID(), To: bob.Public(), Amount: 7}, client.Committed)).Receipt.Time)).UTC()
 	before, after := " --to "+fourth.Format(time.RFC3339Nano), " --to "+late.Add(time.Millisecond).Format(time.RFC3339Nano)
 	s.fails("wallet history --timeout 3s --csv "+bob.Public().String()+after, "not anchored yet")
 	if len(export(before)) != 4 || len(export("")) != 125 {

@@ -341,7 +341,7 @@ func TestAPayrollIsNotRefusedForAFeeThatIsRepaired(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	s, _ := newPayer(t, net, 0)
 	c := net.Client()
-	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: devnettest.Wallet(2).Public(), Amount: net.Manifest.Balance - 501}, client.Final))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(2).Public(), Amount: net.Manifest.Balance - 501}, client.Final))
 	net.EnactRules(chain.Settings{"fee": "100"}, 10*time.Minute)
 	net.EnactRules(chain.Settings{"fee": "1"}, 0)
 	for _, node := range c.Each() {

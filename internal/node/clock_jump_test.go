@@ -82,7 +82,7 @@ func TestWalletsPayAfterAJointClockJump(t *testing.T) {
 	defer wallets.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	outcome, err := wallets.Wallet(keys.TestWallet(keys.DevnetFamily, 1)).Pay(ctx, client.Order{To: c.plan.Genesis.FeeAccount, Amount: 5}, client.Final)
+	outcome, err := wallets.Wallet(keys.TestWallet(keys.DevnetFamily, 1)).Pay(ctx, client.Order{Key: client.NewID(), To: c.plan.Genesis.FeeAccount, Amount: 5}, client.Final)
 	if err != nil || !final(outcome.Receipt) {
 		t.Errorf("with all clocks right, a wallet gets %+v, %v", outcome.Receipt, err)
 	}

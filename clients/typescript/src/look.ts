@@ -33,8 +33,6 @@ export interface Question {
   /** The order's terms, if they are to be compared with the ledger's. */
   steps?: Steps | undefined;
   want: Firmness;
-  /** Says that this very call has made the ID, so that no payment by nonce was for it. */
-  isNew?: boolean | undefined;
   hints?: Hints;
   /** The first and the last second in which a signing may count. */
   opens?: bigint | undefined;
@@ -132,10 +130,9 @@ const describe = ([first, ...more]: Transfer[]) =>
     ? `of ${first.amount} to ${first.to} with reference ${first.reference}`
     : `of ${more.length + 1} transfers`;
 
-function byTable({ name, steps, isNew }: Question, { table, batch }: Answer, firstHeight: bigint): Pick<Look, "state"> {
+function byTable({ name, steps }: Question, { table, batch }: Answer, firstHeight: bigint): Pick<Look, "state"> {
   if (!table) throw new Refusal("gone", "it keeps no table of orders from the order's date", firstHeight);
   const { verdict } = new View(table, batch, name.payer).find(orderKeyOf(name), name.date);
-  if (verdict === "barred" && isNew) return { state: "unpaid" };
   if (verdict === "barred" || verdict === "stopped")
     throw new OldOrder(name.key, "is dated before its key's conversion, so a payment by nonce may have paid it");
   if (verdict === "paid" && steps)

@@ -22,8 +22,8 @@ export interface OrderName {
   placed?: Date;
 }
 
-/** An Order pays one payee, or up to 1,000 together or not at all. With no key, every call pays. */
-export type Order = Partial<OrderName> & (Row | { transfers: Row[] });
+/** An Order pays one payee, or up to 1,000 together or not at all. */
+export type Order = OrderName & (Row | { transfers: Row[] });
 
 /** A Name is an order's part of its envelope, with the key as it is hashed. */
 export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed" | "space" | "grant" | "keyholders" | "sponsor"> & {

@@ -1,5 +1,4 @@
 import { type Access, authorityOf, controllersSpace } from "./access.js";
-import { glance } from "./accounts.js";
 import { exitOf, isExit, parseCheckedAddress, readAddress } from "./address.js";
 import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
@@ -56,7 +55,6 @@ export class Wallet {
   /** What each of its orders says of the right by which it is signed. */
   readonly #right: Pick<Name, "grant" | "space" | "sponsor">;
   readonly #grantNames: string[];
-  #knowsTime = false;
   #lastPayee = "";
 
   /** The store keeps only the anchor's newer keys. */
@@ -89,24 +87,24 @@ export class Wallet {
   /** Pays an order, or finds how it ended. Check the status. */
   async pay(order: Order, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
     const signal = signalOf(options);
-    const { question, check } = await this.#ask(order, want, signal);
+    const { question, check } = this.#ask(order, want, signal);
     return this.#pay(question, { ...options, signal, check });
   }
 
   /** Takes money out of the chain, to `to` or else to the wallet's own address. The client's claim then has the anchor pay it out. */
   async withdraw(order: Withdrawal, options: PayOptions = {}): Promise<Result> {
     const signal = signalOf(options);
-    const { question, to, check } = await this.#askToWithdraw(order, signal);
+    const { question, to, check } = this.#askToWithdraw(order, signal);
     return this.#pay({ ...question, hints: { withdrawsTo: to } }, { ...options, signal, check });
   }
 
   /** Is withdraw through the anchor, which closes the chain if validators ignore it. Give the key of the withdrawal that they ignored. */
-  async force(order: Withdrawal & { key: string }, options: CallOptions & Pick<SigningOptions, "maxFee"> = {}): Promise<Result> {
+  async force(order: Withdrawal, options: CallOptions & Pick<SigningOptions, "maxFee"> = {}): Promise<Result> {
     const [signal, { key, amount, reference = 0n }] = [signalOf(options), order];
     const [name, warrant] = [this.#lasting(key), this.#warranting(signal)];
     if (order.placed) throw new RangeError("a forced withdrawal has no date");
     const maxFee = checkWhole("maxFee", options.maxFee ?? maxUint64, 64);
-    const { question, to, check } = await this.#askToWithdraw(order, signal);
+    const { question, to, check } = this.#askToWithdraw(order, signal);
     const see = () => this.#errand(question, signal).see();
     const seen = await see();
     if (seen.state === "unpaid") await check(seen);
@@ -152,7 +150,7 @@ export class Wallet {
   }
 
   /** Is pay, and ends the wallet's grant in the same transaction, which frees the rest of its hold. */
-  async capture(order: Order & { key: string }, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
+  async capture(order: Order, want: Firmness = "final", options: PayOptions = {}): Promise<Result> {
     checkFirmness(want);
     const [{ grant }, { rows, transfers }, signal] = [this.#right, termsOfOrder(order), signalOf(options)];
     if (!grant || order.placed) throw new TypeError("a capture needs a wallet with a grant, and an order with no date");
@@ -180,7 +178,7 @@ export class Wallet {
   }
 
   /** Returns how an order stands, and signs nothing. It compares the terms if the order has some. */
-  async outcome(order: (OrderName & Order) | OrderName | string, options: CallOptions = {}): Promise<OrderOutcome> {
+  async outcome(order: Order | OrderName | string, options: CallOptions = {}): Promise<OrderOutcome> {
     const hasTerms = typeof order === "object" && ("to" in order || "transfers" in order);
     const [name, steps] = [this.#nameOf(order), hasTerms ? paying(termsOfOrder(order).transfers.sort(byTerms)) : undefined];
     // A name alone may be a payroll's.
@@ -191,7 +189,7 @@ export class Wallet {
   /** Returns an order for its key to sign elsewhere, and for the client's submit. There is no draft once the order has ended. */
   async draft(order: Order, options: Omit<PayOptions, "onSending"> = {}): Promise<OrderOutcome & { draft?: Draft }> {
     const signal = signalOf(options);
-    const { question, check } = await this.#ask(order, "final", signal);
+    const { question, check } = this.#ask(order, "final", signal);
     const errand = this.#errand(question, signal, options.at);
     const seen = await errand.see(question);
     const outcome = outcomeOf(question.name, { ...seen, earlier: true });
@@ -249,23 +247,24 @@ export class Wallet {
     };
   }
 
-  async #ask(order: Order, want: Firmness, signal: AbortSignal) {
+  #ask(order: Order, want: Firmness, signal: AbortSignal) {
     checkFirmness(want);
     const { rows, transfers } = termsOfOrder(order);
-    if (order.key === undefined && order.placed !== undefined) throw new RangeError("placed needs a key of the caller's own");
-    if (order.key === undefined && !this.#knowsTime) await glance(this.client.chain, this.address, signal);
-    this.#knowsTime ||= order.key === undefined;
-    const name = nameOfOrder(this.address, { ...order, key: order.key === undefined ? this.newId() : order.key });
+    if (order.key === undefined)
+      throw new RangeError(
+        "an order needs a key, by which a repeat is known; give your own, or store one from newId with the debt",
+      );
+    const name = nameOfOrder(this.address, order);
     return {
-      question: { name, steps: paying(transfers.sort(byTerms)), want, isNew: order.key === undefined },
+      question: { name, steps: paying(transfers.sort(byTerms)), want },
       check: () => this.#checkPayees(rows, signal),
     };
   }
 
-  async #askToWithdraw(order: Withdrawal, signal: AbortSignal) {
+  #askToWithdraw(order: Withdrawal, signal: AbortSignal) {
     const { to: typed = this.address } = order;
     const to = readAddress(typed);
-    const { question } = await this.#ask({ ...order, to: exitOf(to) }, "final", signal);
+    const { question } = this.#ask({ ...order, to: exitOf(to) }, "final", signal);
     const check = async ({ records }: Look) => {
       if (order.to === undefined && (this.#right.grant || records.controller))
         throw new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
@@ -324,15 +323,15 @@ export class Wallet {
     return new Sheet({ ...this.#right, ...nameOfPayroll(this.address, payroll) }, payroll.rows);
   }
 
-  #errand({ name, steps, want = "final", isNew, closes, hints }: Asked, signal: AbortSignal, at?: Date): Errand {
+  #errand({ name, steps, want = "final", closes, hints }: Asked, signal: AbortSignal, at?: Date): Errand {
     if (at && name.date) throw new RangeError("only an order with your own key and no date can be signed for a later time");
     const grants = [...this.#grantNames, ...(hints?.grants ?? [])];
-    const question = { name: { ...this.#right, ...name }, steps, want, isNew, closes, opens: secondOf(at, "at") };
+    const question = { name: { ...this.#right, ...name }, steps, want, closes, opens: secondOf(at, "at") };
     return new Errand(this.client.chain, { ...question, hints: { ...hints, ...(grants.length && { grants }) } }, signal);
   }
 }
 
-type Withdrawal = Partial<OrderName> & Omit<Row, "to"> & { to?: string };
+type Withdrawal = OrderName & Omit<Row, "to"> & { to?: string };
 
 type Asked = Omit<Question, "want"> & { want?: Firmness };
 

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	payBob = `wallet.pay({to: bob, amount: 5n}, "committed")`
+	payBob = `wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "committed")`
 	paid   = `.then((o) => ["committed", "final"].includes(o.status))`
 	status = `.then((o) => o.status)`
 	// signed has the wallet's key sign an order apart from it.
@@ -86,13 +86,13 @@ func TestPaying(t *testing.T) {
 		p := site.connect(t, net, 77, dead.url, net.URLs[0], net.URLs[1])
 		p.wantError(payBob, "Refusal", "unknown_sender")
 		p.wantError(`client.balance(wallet.address)`, "Unknown", "has no final account")
-		p.wantError(`wallet.pay({to: bob, amount: 5}, "final")`, "RangeError", "want a bigint")
-		p.wantError(`wallet.pay({to: bob, amount: 2n ** 64n}, "final")`, "RangeError", "want a bigint")
-		p.wantError(`wallet.pay({to: bob, amount: 5n, reference: 2n ** 256n})`, "RangeError", "the reference is")
-		p.wantError(`wallet.pay({transfers: Array(1001).fill({to: bob, amount: 5n})})`, "RangeError", "up to 1000")
+		p.wantError(`wallet.pay({key: wallet.newId(), to: bob, amount: 5}, "final")`, "RangeError", "want a bigint")
+		p.wantError(`wallet.pay({key: wallet.newId(), to: bob, amount: 2n ** 64n}, "final")`, "RangeError", "want a bigint")
+		p.wantError(`wallet.pay({key: wallet.newId(), to: bob, amount: 5n, reference: 2n ** 256n})`, "RangeError", "the reference is")
+		p.wantError(`wallet.pay({key: wallet.newId(), transfers: Array(1001).fill({to: bob, amount: 5n})})`, "RangeError", "up to 1000")
 		p.wantError(`wallet.pay({key: "a", placed: "today", to: bob, amount: 5n}, "final")`, "RangeError", "want a Date")
 		p.wantError(`client.history(bob, {cursor: "a&b"})`, "TypeError", "cursor")
-		p.wantError(`wallet.pay({to: bob, amount: 5n}, "done")`, "TypeError", "want committed or final")
+		p.wantError(`wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "done")`, "TypeError", "want committed or final")
 		p.wantError(`new kestrel.Client({...config, nodes: ["a", " a/"], witnesses: 2})`, "RangeError", "among 1 nodes")
 		p.wantError(`new kestrel.Client({...config, nodes: config.nodes.slice(1), genesis: {...config.genesis, chainID: bob}}).account(bob)`, "Refusal", "wrong_chain")
 	})
@@ -115,7 +115,7 @@ func TestPaying(t *testing.T) {
 			const address = Array.from(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey)), (byte) => byte.toString(16).padStart(2, 0)).join("");
 			window.held = new kestrel.Wallet(client, {address, sign: async (hash) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, hash))});
 		})`)
-		p.want(`wallet.pay({to: kestrel.formatAddress(held.address), amount: 9n}).then(() => held.pay({key: "a", to: bob, amount: 8n}))`+status, "final")
+		p.want(`wallet.pay({key: wallet.newId(), to: kestrel.formatAddress(held.address), amount: 9n}).then(() => held.pay({key: "a", to: bob, amount: 8n}))`+status, "final")
 	})
 
 	run("a cancel ends an order that no node has, for every device", func(t *testing.T) {
@@ -133,7 +133,7 @@ func TestPaying(t *testing.T) {
 		p.want(`wallet.pay(window.order = {key: "rent", to: bob, amount: 9n}, "committed")`+paid, "true")
 		p.get(`(wallet = new kestrel.Wallet(client = new kestrel.Client(config), signer), Date.now = ((now) => () => now() - 25 * 60_000)(Date.now))`)
 		p.want(`wallet.pay(order, "final")`+status, "final")
-		p.want(`wallet.pay({to: bob, amount: 9n}, "final")`+status, "final")
+		p.want(`wallet.pay({key: wallet.newId(), to: bob, amount: 9n}, "final")`+status, "final")
 		p.want(`wallet.pay({key: "old", placed: new Date(1000), to: bob, amount: 9n}, "final")`+status, "final")
 		p.hasSpent(net, 30)
 	})
@@ -200,7 +200,7 @@ func TestPaying(t *testing.T) {
 		honest := site.connect(t, net, 3, net.URLs...)
 		address := honest.get(`wallet.address`)
 		_, oldBalance := fetch(net.Context, net.URLs[0]+"/v1/accounts/"+address+"/proof")
-		id := honest.get(`wallet.pay({to: bob, amount: 5n}, "final").then((o) => o.id)`)
+		id := honest.get(`wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "final").then((o) => o.id)`)
 		_, proof := fetch(net.Context, net.URLs[0]+"/v1/payments/"+id+"/proof")
 		balance := fmt.Sprint(opening - 5 - net.Genesis.Fee)
 

@@ -21,14 +21,14 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 
 	p.want(fmt.Sprintf(`client.wait("%s", "final").then((o) => [o.status, kestrel.kindOf(o.payment)])`, id), "final,deposit")
 	p.want(`kestrel.exitOf(wallet.address)`, chain.ExitOf(owner).String())
-	p.wantError(fmt.Sprintf(`wallet.pay({to: "%s", amount: 1n}, "final")`, chain.SourceOf("wire")), "TypeError", "a deposit's source")
+	p.wantError(fmt.Sprintf(`wallet.pay({key: wallet.newId(), to: "%s", amount: 1n}, "final")`, chain.SourceOf("wire")), "TypeError", "a deposit's source")
 	const claim = `client.claim(wallet.address).then((c) => [c.paid, c.left])`
 	p.wantError(claim, "Refusal", "no final withdrawal")
 	for _, claimed := range []string{"70,0", "0,0"} {
 		p.want(withdraw+status, "final")
 		p.want(claim, claimed)
 	}
-	p.want(`wallet.withdraw({amount: 50n})`+status, "final")
+	p.want(`wallet.withdraw({key: wallet.newId(), amount: 50n})`+status, "final")
 	p.want(claim, "30,20")
 	p.want(`client.escrow().then((e) => [e.deposited, e.claimed, e.supply.total - e.opening])`, "500,100,400")
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "0,1,1")

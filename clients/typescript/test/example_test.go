@@ -328,7 +328,7 @@ func TestTheExample(t *testing.T) {
 		p.get(listen)
 		p.await(`heard.includes("block")`)
 		d.node.set(outage)
-		d.site.connect(d.t, net, d.wallet, net.URLs...).want(`wallet.pay({to: bob, amount: 5n}, "final")`+status, "final")
+		d.site.connect(d.t, net, d.wallet, net.URLs...).want(`wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "final")`+status, "final")
 		d.node.set(noFault)
 		p.await(`heard.filter((type) => type === "payment").length === 2`)
 	})
@@ -344,6 +344,6 @@ func TestTheExample(t *testing.T) {
 		p.want(`wallet.pay({key: "a", to: bob, amount: 5n}, "committed")`+paid, "true")
 		p.want(`kestrel.exportBook(client, wallet.address).then((file) => JSON.parse(file).orders.length)`, "0")
 		p.get(`wallet = new kestrel.Wallet(client, signer, {update: () => new Promise(() => {})})`)
-		p.givesUp(`wallet.pay({to: bob, amount: 5n}, "final", options)`, "the wallet's store")
+		p.givesUp(`wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "final", options)`, "the wallet's store")
 	})
 }

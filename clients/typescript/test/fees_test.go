@@ -12,7 +12,7 @@ func TestAChangeOfFees(t *testing.T) {
 	t.Parallel()
 	site, net := openSite(t), devnettest.Start(t, time.Minute)
 	p := site.connect(t, net, 1, net.URLs...)
-	p.want(`wallet.pay({to: bob, amount: 1n}, "final")`+status, "final")
+	p.want(`wallet.pay({key: wallet.newId(), to: bob, amount: 1n}, "final")`+status, "final")
 	net.ChangeRules(chain.Settings{"fee": "5", "opening_fee": "100", "order_table": "5000", "new_accounts": "7"})
 	devnettest.Eventually(t, "the change to be anchored", func() bool { return p.get(`client.rules().then((r) => r.inForce.fee)`) == "5" })
 	p.want(`client.rules().then((r) => [r.toCome.length, kestrel.mostFee(r, new Date(), true)])`, "0,105")
@@ -20,7 +20,7 @@ func TestAChangeOfFees(t *testing.T) {
 		kestrel.mostFee({inForce, toCome: [{date: 2000n, rules: {...inForce, fee: 9n}}]}, new Date(by))))`, "5,9")
 	p.want(`client.rules().then(({inForce}) =>
 		kestrel.mostFee({inForce, toCome: [99n, 6n].map((fee) => ({date: 2000n, rules: {...inForce, fee}}))}, new Date()))`, "6")
-	p.want(`wallet.pay({to: bob, amount: 2n}, "final")`+status, "final")
-	p.want(`wallet.pay({to: kestrel.formatAddress("`+devnettest.Wallet(1000).Public().String()+`"), amount: 3n}, "final")`+status, "final")
+	p.want(`wallet.pay({key: wallet.newId(), to: bob, amount: 2n}, "final")`+status, "final")
+	p.want(`wallet.pay({key: wallet.newId(), to: kestrel.formatAddress("`+devnettest.Wallet(1000).Public().String()+`"), amount: 3n}, "final")`+status, "final")
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "1,5,105")
 }

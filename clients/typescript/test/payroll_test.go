@@ -94,7 +94,7 @@ func TestPayrolls(t *testing.T) {
 			p.get(`Object.defineProperty(crypto, "subtle", {value: ` + platform + `, configurable: true})`)
 			p.wantError(pay(`strangers.concat({to: "`+offGroup+`", amount: 1n})`), "TypeError", offGroup+" is no wallet's address")
 		}
-		p.want(`new kestrel.Wallet(client, kestrel.signerOf("`+seedOf(2)+`")).pay({to: bob, amount: 5n})`+status, "final")
+		p.want(`new kestrel.Wallet(client, kestrel.signerOf("`+seedOf(2)+`")).pay({key: wallet.newId(), to: bob, amount: 5n})`+status, "final")
 		p.hasSpent(net, 6)
 	})
 }

@@ -33,7 +33,7 @@ func TestTimings(t *testing.T) {
 	p := site.connect(t, net, 0, net.URLs[:3]...)
 	p.time("pay, committed", `wallet.pay({key: kestrel.newSeed(), to: bob, amount: 5n}, "committed")`)
 	p.time("pay a dated order, committed", `wallet.pay({key: kestrel.newSeed(), placed: new Date(), to: bob, amount: 5n}, "committed")`)
-	p.time("pay, final", `wallet.pay({to: bob, amount: 5n}, "final").then((o) => window.done = o)`)
+	p.time("pay, final", `wallet.pay({key: wallet.newId(), to: bob, amount: 5n}, "final").then((o) => window.done = o)`)
 	for _, call := range []string{
 		`client.receipt(done.id)`, `client.wait(done.id, "final")`, `client.balance(bob)`, `client.account(bob)`,
 		`(async () => { for await (const e of client.events(bob)) break })()`,

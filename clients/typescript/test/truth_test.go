@@ -228,7 +228,7 @@ func TestTheExampleShowsWhatIsOnlyCommitted(t *testing.T) {
 	run("a new key has both balances, and a reload finds its order committed", func(d desk) {
 		net.Hold()
 		key := keys.Generate()
-		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{To: key.Public(), Amount: 100}, client.Committed))
+		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{Key: client.NewID(), To: key.Public(), Amount: 100}, client.Committed))
 		d = d.load()
 		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", d.node.url, "seed", fmt.Sprintf("%x", key.Seed()))
 		d.says("#committed", "100")
@@ -356,7 +356,7 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		d.await(`!orders.querySelector("button")?.disabled && orders.querySelector(".problem").textContent.includes("can't send or cancel")`)
 		d.lists("11 Not sent")
 		d.picture("no-account")
-		must.Get(net.Client().Wallet(devnettest.Wallet(funder)).Pay(net.Context, client.Order{To: devnettest.Wallet(1001).Public(), Amount: 100}, client.Final))
+		must.Get(net.Client().Wallet(devnettest.Wallet(funder)).Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(1001).Public(), Amount: 100}, client.Final))
 		d.await(`balance.textContent.endsWith(" 100") && !orders.textContent.includes("no account")`)
 		d.press("Send")
 		d.lists("11 PAID")
@@ -372,7 +372,7 @@ func TestTheExampleWaitsForItsFirstFundsToBeFinal(t *testing.T) {
 	run("and then pays a named order", func(d desk) {
 		net.Hold()
 		d.wallet = 1000
-		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{To: devnettest.Wallet(d.wallet).Public(), Amount: 100}, client.Committed))
+		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(d.wallet).Public(), Amount: 100}, client.Committed))
 		d = d.load().unlock()
 		d.says("#committed", "100")
 		undo := d.hasten()

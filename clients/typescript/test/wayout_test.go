@@ -86,7 +86,7 @@ func TestAForcedWithdrawalThatFailsIsPostedAgainThroughAReset(t *testing.T) {
 	p.get(`void (window.forcing = wallet.force({key: "out", amount: 70n}, {signal: AbortSignal.timeout(300_000)}))`)
 	p.await(`client.escrow().then((e) => e.supply.movements === 2n)`)
 	p.wantError(`wallet.force({key: "out", amount: 70n}, {signal: AbortSignal.timeout(5000)})`, "Unsettled", "may yet")
-	p.want(fmt.Sprintf(`new kestrel.Wallet(client, kestrel.signerOf(%q)).pay({to: wallet.address, amount: %dn}, "committed")`, seedOf(9), lent)+status, "committed")
+	p.want(fmt.Sprintf(`new kestrel.Wallet(client, kestrel.signerOf(%q)).pay({key: wallet.newId(), to: wallet.address, amount: %dn}, "committed")`, seedOf(9), lent)+status, "committed")
 	net.Register()
 	net.AwaitFork(devnet.Anchor, 1)
 	net.Release()

@@ -69,7 +69,7 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 	t.Parallel()
 	site, net, shop := openSite(t), devnettest.Start(t, 2*time.Minute), keys.Generate().Public()
 	for _, amount := range []uint64{100, 5000, 7} {
-		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: shop, Amount: amount}, client.Final))
+		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: client.NewID(), To: shop, Amount: amount}, client.Final))
 	}
 	hides, down := newLiar(t, net.URLs[0], hiding).url, newLiar(t, net.URLs[1], func(http.ResponseWriter, *http.Request, func(string) string) {}).url
 	pruned := newLiar(t, net.URLs[1], func(w http.ResponseWriter, r *http.Request, truth func(string) string) {

@@ -55,7 +55,7 @@ export const cases: Stories = {
     await fails(s.wallet.draft(order(1, { to: `0x${unopened.toUpperCase()}` })), refused);
     await fails(s.wallet.withdraw(order(1, { to: unopened })), refused);
     await fails(s.wallet.payPayroll({ name: "a", rows }), refused);
-    await fails(s.wallet.pay({ transfers: [{ to, amount: 1n }, ...rows] }), refused);
+    await fails(s.wallet.pay({ key: s.wallet.newId(), transfers: [{ to, amount: 1n }, ...rows] }), refused);
     for (const to of [kestrel.formatAddress(unopened), unopened]) await s.wallet.pay(order(1, { to }), "final");
     await s.paid("1");
   },
@@ -94,8 +94,8 @@ export const cases: Stories = {
     await s.paid("2");
   },
 
-  async "an order that lacks money stays open, and its error has the key that the wallet made"(s) {
-    const error = await s.wallet.pay({ to, amount: 500_000n }).catch((error) => error);
+  async "an order that lacks money stays open, and its error has its key"(s) {
+    const error = await s.wallet.pay({ key: s.wallet.newId(), to, amount: 500_000n }).catch((error) => error);
     same([error.name, error instanceof kestrel.Unsettled], "NoFunds,true");
     s.cluster.ledger.deposit = 2_000_000n;
     await s.enter(...s.cluster.posted);
@@ -152,10 +152,10 @@ export const cases: Stories = {
   },
 
   async "a proven payment takes two calls, however many came before"(s) {
-    await s.wallet.pay({ to, amount: 1n });
+    await s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n });
     for (let n = 1; n <= 30; n++) {
       const before = s.cluster.requests;
-      const debt = [order(n), s.dated(n), { amount: 1n }][n % 3] as kestrel.Order;
+      const debt = [order(n), s.dated(n), { key: s.wallet.newId(), amount: 1n }][n % 3] as kestrel.Order;
       await s.wallet.pay({ ...debt, to: kestrel.formatAddress(to) }, "final");
       // Once a minute it asks after the anchor's key.
       if (s.cluster.requests - before !== 2)
@@ -163,7 +163,7 @@ export const cases: Stories = {
     }
   },
 
-  async "a silent node costs 300 ms, and a call with no key still pays once"(s) {
+  async "a silent node costs 300 ms, and a made ID still pays once"(s) {
     await s.wallet.pay(order(1));
     await s.wallet.outcome(order(1));
     s.cluster.nodes[0].delayMs = Infinity;
@@ -171,7 +171,7 @@ export const cases: Stories = {
     await s.wallet.outcome(order(1));
     same(s.time.now - began < 500, "true");
     for (const node of s.cluster.nodes) node.delayMs = 400;
-    await s.open().pay({ to, amount: 2n });
+    await s.open().pay({ key: s.wallet.newId(), to, amount: 2n });
     await s.paid("1,2");
   },
 
@@ -195,7 +195,9 @@ export const cases: Stories = {
   async "a wrong clock is set right by the nodes"(s) {
     for (const skewMs of [-25 * minute, 120 * minute]) {
       s.time.skewMs = skewMs;
-      await s.open().pay({ to, amount: 1n }, "final", briefly(5000));
+      const wallet = s.open();
+      await wallet.outcome(order(1));
+      await wallet.pay({ key: wallet.newId(), to, amount: 1n }, "final", briefly(5000));
     }
     await s.paid("1,1");
   },

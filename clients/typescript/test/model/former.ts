@@ -79,9 +79,10 @@ export const former: Stories = {
   async "a key that pays by nonce signs nothing, and then no order from before its conversion"(s) {
     await s.enter(byNonce(0, order(1)));
     await fails(s.wallet.pay(s.dated(1)), /^MustMigrate/);
-    await fails(s.wallet.pay({ to, amount: 1n }), /^MustMigrate/);
+    await fails(s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n }), /^MustMigrate/);
     await s.enter(s.plainly(order(0, { reference: 1n }), "conversion"));
-    await s.wallet.pay({ to, amount: 2n });
+    s.time.sleep(10_000); // A made ID is dated a little early.
+    await s.wallet.pay({ key: s.wallet.newId(), to, amount: 2n });
     await fails(s.wallet.pay(s.dated(1)), /^OldOrder/);
     await fails(s.wallet.cancel(s.dated(1)), /^OldOrder/);
     await s.paid("1,0,2");

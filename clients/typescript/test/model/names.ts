@@ -13,17 +13,18 @@ export const names: Stories = {
     await s.paid("1,0");
   },
 
-  async "each call with no key pays, and its key repeats it from anywhere"(s) {
-    await s.wallet.pay({ to, amount: 1n });
-    const { key } = await s.wallet.pay({ to, amount: 1n });
+  async "an order with no key is refused, and a made one repeats it from anywhere"(s) {
+    const keyless = { id: "a", to, amount: 1n } as never;
+    for (const call of ["pay", "withdraw", "draft"] as const) await fails(s.wallet[call](keyless), /^RangeError.*needs a key/);
+    await s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n });
+    const { key } = await s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n });
     await s.open().pay(order(1, { key }));
     same((await s.open().cancel(key)).state, "paid");
-    await fails(s.wallet.pay({ to, amount: 1n, placed: s.placed }), /^RangeError.*placed needs a key/);
     await s.paid("1,1");
   },
 
   async "a made ID with a slip is refused, and a caller's key may start like one"(s) {
-    const { key } = await s.wallet.pay({ to, amount: 1n });
+    const { key } = await s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n });
     const slips = [key.slice(0, 15), key.slice(0, 19), key.slice(1), key.toUpperCase(), `"${key}"`, key.replace("-", "")];
     for (const slip of [...slips, key.slice(0, -1) + (key.endsWith("a") ? "b" : "a")]) {
       await fails(s.wallet.pay(order(1, { key: slip })), /^RangeError.*checksum/);

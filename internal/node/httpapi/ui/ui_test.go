@@ -102,7 +102,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	page := openTab(t, chromium, net.URLs[0])
 	wallet, payee := net.Client().Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
 	pay := func(amount uint64) string {
-		outcome, err := wallet.Pay(net.Context, client.Order{To: payee, Amount: amount, Reference: 42}, client.Committed)
+		outcome, err := wallet.Pay(net.Context, client.Order{Key: client.NewID(), To: payee, Amount: amount, Reference: 42}, client.Committed)
 		must.Pass(t, err)
 		return outcome.Receipt.ID.String()
 	}
