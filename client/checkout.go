@@ -76,17 +76,13 @@ func (c *Client) AwaitRequest(ctx context.Context, r *Request) (Outcome, error) 
 // It checks the whole transaction, since a payer could leave the shares out, or have paid another request with the same reference.
 func (c *Client) Pays(ctx context.Context, deposit Outcome, r *Request) (Outcome, error) {
 	unpaid := Outcome{Key: r.ID, State: Unpaid}
-	reference, err := tx.TextReference(r.Reference)
+	order, err := r.Order()
 	if err != nil || deposit.Payment == nil || deposit.Receipt.Status != chain.StatusFinal {
 		return unpaid, err
 	}
 	paid, isTransfer := tx.ReadTransfer(deposit.Payment)
-	if !isTransfer || paid.Payer == r.To || paid.Transfer != (tx.Transfer{To: r.To, Amount: r.Amount, Reference: reference}) {
+	if !isTransfer || paid.Payer == r.To || paid.Transfer != order.Transfers[0] {
 		return unpaid, nil
-	}
-	order, err := r.Order()
-	if err != nil {
-		return unpaid, err
 	}
 	whole, err := c.Wait(ctx, paid.Transaction, Final)
 	if err != nil {

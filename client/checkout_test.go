@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 func (w *world) request(amount uint64) *Request {
@@ -55,17 +55,28 @@ func TestARequest(t *testing.T) {
 }
 
 func TestALinkIsReadStrictly(t *testing.T) {
-	r := &Request{Chain: chain.Hash{1}, To: payee, Amount: 19, ID: "a&b é", Reference: "No. 5", Made: time.Unix(1e9, 0), Expires: time.Unix(2e9, 0), Shares: []Share{{payer.Public(), 1}}}
+	r := &Request{Chain: tx.HashID("a chain"), To: payee, Amount: 19, ID: "a&b é", Reference: "No. 5", Made: time.Unix(1e9, 0), Expires: time.Unix(2e9, 0), Shares: []Share{{payer.Public(), 1}}}
 	link := must.Get(r.Link())
 	if read, err := ParseRequest(link); err != nil || !reflect.DeepEqual(read, r) {
 		t.Fatalf("%s is read as %+v: %v", link, read, err)
+	}
+	unchecked := strings.Replace(link, r.checkedChain(), r.Chain.String(), 1)
+	if _, err := ParseRequest(unchecked); !errors.Is(err, ErrUncheckedLink) || !reflect.DeepEqual(must.Get(ParseRequestAsRead(unchecked)), r) {
+		t.Errorf("an earlier release's link gives %v", err)
 	}
 	for was, bad := range map[string]string{
 		"kestrel:": "other:", keys.FormatAddress(payee): payee.String(), "amount=19": "amount=19.99", "?amount=19": "?amount=0", "&made": "&amount=1&made",
 		"&id": "&asset=1&id", "id=": "id=+", "No.": strings.Repeat("x", 33), "=No": "=%0ANo", "made=1000000000": "made=0", "expires=2": "expires=", "&share": ";share",
 	} {
-		if _, err := ParseRequest(strings.Replace(link, was, bad, 1)); err == nil {
+		if _, err := ParseRequestAsRead(strings.Replace(unchecked, was, bad, 1)); err == nil {
 			t.Errorf("it is read with %q for %q", bad, was)
+		}
+	}
+	for at := range len(link) {
+		for _, damaged := range []string{link[:at], link[:at] + link[at+1:], link[:at+1] + "1" + link[at+1:], link[:at+1] + "." + link[at+1:]} {
+			if read, err := ParseRequest(damaged); err == nil && !reflect.DeepEqual(read, r) {
+				t.Errorf("%s is read", damaged)
+			}
 		}
 	}
 }

@@ -13,14 +13,16 @@ import (
 )
 
 // Worth returns a node's proof of all that an account had when the chain closed. Escrow gives the closing.
-// If no node proves it, and some say that there was no such account, the error is a *Refusal with the code not_found.
+// If no node proves it, and one that has the closing's ledger says that there was no such account, the error is a *Refusal with the code not_found.
 func (c *Client) Worth(ctx context.Context, closed *api.Closed, account chain.Key) (worth *tx.Worth, err error) {
 	err = nodes.Retry(ctx, func() error {
 		denied := false
 		err := c.nodes.Sweep(ctx, func(node string) error {
 			shown := new(tx.Worth)
-			_, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+account.String()+"/worth", 0, nil, shown)
-			if denied = denied || nodes.HasCode(err, api.CodeNoProof); err != nil {
+			covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+account.String()+"/worth", 0, nil, shown)
+			if nodes.HasCode(err, api.CodeNoProof) && covers.FinalHeight < closed.Block.Height {
+				return fmt.Errorf("it is behind: the chain closed at block %d, and its final block is %d", closed.Block.Height, covers.FinalHeight)
+			} else if denied = denied || nodes.HasCode(err, api.CodeNoProof); err != nil {
 				return nodes.Plain(err)
 			} else if err = checkWorth(shown, closed, account); err == nil {
 				worth = shown

@@ -23,6 +23,7 @@ type errand struct {
 	want   Firmness
 	// signer signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
 	signer func(context.Context, *Proposal) error
+	keys   []Key
 	steps  []tx.Step
 	// approved, if set, is the only signing that the errand may send.
 	approved *Proposal
@@ -216,6 +217,10 @@ func (e *errand) draftOn(ctx context.Context, seen *sight) (*tx.Draft, error) {
 		return nil, fmt.Errorf("its last anchored block is from %s, which is too long before the order's date; is the anchor down?", secondText(since))
 	}
 	draft, err := order.draft(e.steps, since, seen)
+	// Others can't tell a later since from a repeat. An earlier one is as safe, and only shortens the signing's life.
+	if err == nil && e.signed == nil && mayRepeat(draft.Envelope(), e.steps) && since-date <= tx.MaxLife/2 && !holdsEnough(e.keys, draft.Envelope().Payer.Keyholders) {
+		draft, err = order.draft(e.steps, date, seen)
+	}
 	return draft, nodes.Halt(err)
 }
 

@@ -15,6 +15,9 @@ import (
 // ErrEscrowClosed refuses a withdrawal that nobody could claim under the present rules.
 var ErrEscrowClosed = errors.New("the anchor pays no claims, since its escrow is not open or the rule max_outflow is 0")
 
+// ErrNeedsTo refuses a withdrawal that would go by default to a key which may have been replaced.
+var ErrNeedsTo = errors.New("the withdrawal needs a To, since the key of the account's address is not the one that signs")
+
 // Withdraw is Pay for an order that takes money out of the chain, to its To or else to the wallet's own address. It pays
 // that address's exit, and waits until that is final. Client.Claim then has the anchor pay it out, at once or at any later time.
 func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
@@ -22,12 +25,8 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 	if err := keys.CheckPayee(to); err != nil {
 		return Outcome{}, err
 	}
-	toItself := order.To == chain.Key{}
-	order.To, order.withdrawsTo = chain.ExitOf(to), to
-	return w.pay(ctx, order, Final, func(ctx context.Context, seen *sight) error {
-		if toItself && seen.signers(w.base.Payer).Address() != to {
-			return errors.New("the withdrawal needs a To, since the key of the account's address is not the one that signs")
-		}
+	order.To, order.withdrawsTo, order.toOwnKey = chain.ExitOf(to), to, order.To == chain.Key{}
+	return w.pay(ctx, order, Final, func(ctx context.Context, _ *sight) error {
 		books, err := w.client.Escrow(ctx)
 		if err == nil && (!books.On || books.MaxOutflow == 0) {
 			return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)

@@ -68,3 +68,16 @@ func TestAFirstWithdrawalThatLacksTheOpeningFeeKeepsItsID(t *testing.T) {
 		t.Errorf("one less gave %s, %v", outcome.State, err)
 	}
 }
+
+func TestOnlyANodeWithTheLastLedgerDeniesAClaim(t *testing.T) {
+	t.Parallel()
+	c := mockedClient(t, mock(t, map[string]any{"": api.CodeNoProof})) // its final block is 1<<40
+	for closedAt, denies := range map[chain.Height]bool{1 << 40: true, 1<<40 + 1: false} {
+		ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: time.Minute, false: time.Second}[denies])
+		_, err := c.Worth(ctx, &api.Closed{Block: chain.Header{Height: closedAt}}, chain.Key{1})
+		if refusal, refused := errors.AsType[*api.Error](err); err == nil || denies != (refused && refusal.Code == api.CodeNotFound) {
+			t.Errorf("of a closing at block %d, it says %v", closedAt, err)
+		}
+		cancel()
+	}
+}

@@ -19,8 +19,10 @@ import (
 // A Forced withdrawal goes through the anchor, so validators must make it or have the chain closed.
 type Forced struct {
 	// ID names a lasting order, so the withdrawal and a Withdraw of that order pay once between them.
-	ID                string
-	Account, To       chain.Key
+	ID      string
+	Account chain.Key
+	// To may be left out while the key of the account's address controls it.
+	To                chain.Key
 	Amount, Reference uint64
 	// MaxFee is as in a Wallet.
 	MaxFee uint64
@@ -33,12 +35,13 @@ type Forced struct {
 // Force posts a withdrawal with the signatures of the account's controller, and waits until it is final. If it fails in the ledger,
 // as it does after a reset, Force posts it again. After an error it may still pay, so repeat it under the same ID.
 func (c *Client) Force(ctx context.Context, f Forced, signers ...chain.Signer) (outcome Outcome, err error) {
-	if f.ID = PlainID(f.ID); isMade(f.ID) || isMistyped(f.ID) {
+	toOwnKey := f.To == chain.Key{}
+	if f.ID, f.To = PlainID(f.ID), cmp.Or(f.To, f.Account); isMade(f.ID) || isMistyped(f.ID) {
 		return Outcome{}, errors.New("a forced withdrawal needs an ID of your own, and not one that the wallet has made")
 	} else if err := errors.Join(checkID(f.ID), keys.CheckPayee(f.To)); err != nil {
 		return Outcome{}, err
 	}
-	a := forcing{Client: c, Forced: f, signers: signers, key: chain.SingleOrderKey(f.Account, tx.HashID(f.ID), 0)}
+	a := forcing{Client: c, Forced: f, signers: signers, toOwnKey: toOwnKey, key: chain.SingleOrderKey(f.Account, tx.HashID(f.ID), 0)}
 	err = nodes.Retry(ctx, func() (err error) {
 		outcome, err = a.try(ctx)
 		return err
@@ -49,8 +52,9 @@ func (c *Client) Force(ctx context.Context, f Forced, signers ...chain.Signer) (
 type forcing struct {
 	*Client
 	Forced
-	signers []chain.Signer
-	key     chain.OrderKey
+	signers  []chain.Signer
+	key      chain.OrderKey
+	toOwnKey bool
 	// awaited counts the movements that the final ledger must make before the last post's outcome shows.
 	awaited uint64
 	// yielded counts the posts that have failed in the ledger.
@@ -78,6 +82,8 @@ func (f *forcing) try(ctx context.Context) (Outcome, error) {
 		return Outcome{}, fmt.Errorf("%w: %w: %q", nodes.ErrRefused, ErrKeyReused, f.ID)
 	case seen.cutover == tx.Never && !f.UnusedID:
 		return Outcome{}, fmt.Errorf("%w: %w", nodes.ErrRefused, ErrMigrate)
+	case f.toOwnKey && seen.signers(tx.Authority{Account: f.To}).Address() != f.To:
+		return Outcome{}, fmt.Errorf("%w: %w", nodes.ErrRefused, ErrNeedsTo)
 	case seen.Proof.Supply.Movements < f.awaited:
 		return Outcome{}, f.whyWaiting(ctx)
 	case f.awaited > 0: // a replay can take minutes, and each post costs the anchor an entry

@@ -96,13 +96,17 @@ func (w *Wallet) Capture(ctx context.Context, order Order, want Firmness) (Outco
 	if err = errors.Join(err, badID, want.check()); err != nil {
 		return Outcome{}, err
 	}
-	steps[0].Ends = []tx.End{{Grant: w.base.Payer.Grant}}
-	if err := s.setSteps(steps); err != nil {
+	if err := s.setSteps(w.capturing(steps[0])); err != nil {
 		return Outcome{}, err
 	}
 	e := w.errand(s, s.steps)
 	e.want = want
 	return e.carryOut(ctx)
+}
+
+func (w *Wallet) capturing(step tx.Step) []tx.Step {
+	step.Ends = []tx.End{{Grant: w.base.Payer.Grant}}
+	return []tx.Step{step}
 }
 
 // Grant proves one of an account's, as of the anchor's checkpoint, and returns that block's second too. It fails with ErrNoGrant if there is none.
@@ -137,14 +141,36 @@ func (w *Wallet) CancelProposal(ctx context.Context, p *Proposal) (Outcome, erro
 	return w.cancel(ctx, &subject{id: p.id, envelope: base})
 }
 
+// CheckProposal lets a key Approve a proposal that fails with ErrMayRepeat, if a proof shows that its order had not paid by its since.
+func (c *Client) CheckProposal(ctx context.Context, p *Proposal) error {
+	if p.MayRepeat() == nil {
+		return nil
+	} else if err := c.checkChain(p); err != nil {
+		return err
+	}
+	found, err := c.show(ctx, &subject{id: p.id, envelope: *p.Envelope(), steps: p.steps, terms: p.Envelope().Terms()})
+	if err != nil {
+		return err
+	} else if found.State != Unpaid || found.seen.Second < p.Envelope().Since {
+		return fmt.Errorf("as of %s it is %s: %w", secondText(found.seen.Second), found.State, ErrMayRepeat)
+	}
+	p.isProvenUnpaid = true
+	return nil
+}
+
+func (c *Client) checkChain(p *Proposal) error {
+	if other := p.Envelope().Chain; other != c.ChainID() {
+		return fmt.Errorf("the proposal is for the chain %.12s, and this is %.12s", other, c.ChainID())
+	}
+	return nil
+}
+
 // SendProposal sends one that has all its signatures, and waits until its outcome is proven that firm. Anyone may, any number of times.
 // Its outcome is Pay's, Amend's, or CancelOrder's if it cancels. After ErrExpired, propose the order again under the same ID.
 func (c *Client) SendProposal(ctx context.Context, p *Proposal, want Firmness) (Outcome, error) {
 	s := &subject{id: p.id, envelope: *p.Envelope(), hints: p.hints, closes: p.Envelope().Expiry}
-	if err := errors.Join(want.check(), p.gather(ctx, nil)); err != nil {
+	if err := errors.Join(want.check(), p.gather(ctx, nil), c.checkChain(p)); err != nil {
 		return Outcome{}, err
-	} else if s.envelope.Chain != c.ChainID() {
-		return Outcome{}, fmt.Errorf("the proposal is for the chain %.12s, and this is %.12s", s.envelope.Chain, c.ChainID())
 	}
 	e := &errand{client: c, order: s, want: want, steps: p.steps, approved: p}
 	e.signer = func(context.Context, *Proposal) error { return nil }

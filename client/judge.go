@@ -20,6 +20,8 @@ var (
 	ErrOld = errors.New("the order is from before its key migrated, and may have been paid then; see `kestrel wallet migrate --show`")
 	// ErrMigrate means that the key's plain payments may have paid the order. One that no longer pays by nonce can pay dated orders meanwhile.
 	ErrMigrate = errors.New("the key has made plain payments, so run `kestrel wallet migrate` once")
+	// ErrNeedsTerms refuses to call a payee's order paid by its ID alone, since the payer can use that ID to pay anyone anything.
+	ErrNeedsTerms = errors.New("the ID has been used, and only the order's terms can show that this paid the payee")
 	// ErrNeedsArchive means that the answer lies in blocks which the nodes have pruned.
 	ErrNeedsArchive = errors.New("the nodes have pruned the blocks that have the answer; name an archive among them")
 )
@@ -36,7 +38,9 @@ func (s *subject) judge(seen *sight) (o Outcome, err error) {
 	} else {
 		o, err = s.judgeDated(seen)
 	}
-	if taken := seen.stamped || seen.record.State != tx.Unknown; err == nil && o.State == Unpaid && taken {
+	if err == nil && o.State == Paid && s.isPayees() && s.steps == nil {
+		return Outcome{}, fmt.Errorf("%w: %q", ErrNeedsTerms, s.id)
+	} else if taken := seen.stamped || seen.record.State != tx.Unknown; err == nil && o.State == Unpaid && taken {
 		return Outcome{}, forNow{fmt.Errorf("%w: %q has been paid or cancelled with another date, or with none", ErrKeyReused, s.id)}
 	}
 	return o, err
@@ -48,10 +52,12 @@ func (s *subject) judgeLasting(seen *sight) (Outcome, error) {
 	switch {
 	case seen.cutover == tx.Never && (len(s.steps) == 0 || !s.steps[0].Migrates()):
 		return Outcome{}, forNow{ErrMigrate}
+	case record.State == tx.Old && s.envelope.Space != chain.Key{}: // no earlier release had spaces, so an import is only the payer's word
+		return Outcome{}, fmt.Errorf("%w: the account's controller has closed %q, and paid nothing for it", ErrKeyReused, s.id)
 	case (seen.oldSeries || record.State == tx.Old) && record.Terms == tx.Terms{},
 		seen.oldSeries && record.State == tx.Open && s.steps != nil: // a cancel can still free its hold
 		return Outcome{}, fmt.Errorf("%w: %q", ErrOld, s.id)
-	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && s.terms != record.Terms:
+	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && s.terms != record.Terms && s.captured != record.Terms:
 		return Outcome{}, fmt.Errorf("%w: %q", ErrKeyReused, s.id)
 	case record.State == tx.Unknown:
 		o.State = Unpaid

@@ -22,6 +22,16 @@ func (k heldKey) Sign(_ context.Context, p *Proposal) (tx.Signature, error) {
 	return tx.Signature{By: k.Keyholder(), Value: k.signer.Sign(p.Hash())}, nil
 }
 
+func holdsEnough(among []Key, holders tx.Keyholders) bool {
+	held := 0
+	for _, holder := range holders.Keys {
+		if _, isHeld := ownKey(holder.Key, among); isHeld {
+			held++
+		}
+	}
+	return held >= holders.Need
+}
+
 // ownKey returns the one that can sign an account's plain payments.
 func ownKey(account chain.Key, among []Key) (chain.Signer, bool) {
 	for _, key := range among {

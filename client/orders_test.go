@@ -365,7 +365,7 @@ func TestWhatAnEarlierReleaseDidHolds(t *testing.T) {
 			w.Errorf("its cancel gives %v", err)
 		}
 		w.hasSent(0)
-		w.pays(w.device(), invoice(1).as(""))
+		w.pays(placing(w.device()), invoice(1).as(""))
 		w.hasPaid(1, 1)
 	})
 	tell(t, "and a first lasting order bars an earlier wallet's that is on its way", func(w *world) {
@@ -437,7 +437,7 @@ func TestTheNodesClocksCount(t *testing.T) {
 				w.with(func() { w.stalled = false })
 			}
 			w.passes(0)
-			w.pays(w.device(), invoice(1).as(""))
+			w.pays(placing(w.device()), invoice(1).as(""))
 			w.pays(w.device(), w.dated(2))
 			w.cancels(w.device(), invoice(3), Cancelled)
 			w.hasPaid(1, 2)
@@ -583,4 +583,10 @@ func TestABadOrderIsRefusedBeforeAnyCall(t *testing.T) {
 			}
 		}
 	})
+}
+
+// placing lets a wallet make an order's ID.
+func placing(device *Wallet) *Wallet {
+	device.Placing = func(string) error { return nil }
+	return device
 }

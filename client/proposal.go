@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -23,6 +24,25 @@ type Proposal struct {
 	draft      *tx.Draft
 	steps      []tx.Step
 	signatures []tx.Signature
+	// isProvenUnpaid says that this process has checked its since.
+	isProvenUnpaid bool
+}
+
+// ErrMayRepeat refuses to approve a dated payment on its proposer's word that it is unpaid. See Client.CheckProposal.
+var ErrMayRepeat = errors.New("the order is dated before the proposal begins to count, so it would pay again if it had paid in between; " +
+	"cancel it, and then propose the debt under an ID of your own with no date")
+
+// mayRepeat reports that the ledger would not look back as far as the order's date.
+func mayRepeat(e *tx.Envelope, steps []tx.Step) bool {
+	return !e.Lasting() && e.Since > e.Date && !steps[0].Cancel
+}
+
+// MayRepeat returns ErrMayRepeat if Approve would, for a key of the payer's.
+func (p *Proposal) MayRepeat() error {
+	if mayRepeat(p.Envelope(), p.steps) && !p.isProvenUnpaid {
+		return ErrMayRepeat
+	}
+	return nil
 }
 
 // A Key signs for a Wallet. It may lie in a device or a service, which can take its time, read what it signs, and refuse.
@@ -67,6 +87,12 @@ func (p *Proposal) Envelope() *tx.Envelope { return p.draft.Envelope() }
 
 // Steps says all that it does. The caller must not change them.
 func (p *Proposal) Steps() []tx.Step { return p.steps }
+
+// WithdrawsTo returns whom the anchor is to pay, if the order is a withdrawal. Client.Claim has it do so.
+func (p *Proposal) WithdrawsTo() (to chain.Key, withdraws bool) {
+	to = p.hints.WithdrawsTo
+	return to, slices.Contains(payeesOf(p.steps[0].Transfers), chain.ExitOf(to))
+}
 
 // A role is some keyholders who must sign.
 type role struct {
@@ -141,8 +167,8 @@ func (p *Proposal) Lacks() (words []string) {
 	return words
 }
 
-// Approve has a key sign, and checks its signature. It refuses to give a sponsor's signature that would count for more,
-// since whoever wrote the proposal has chosen the roles.
+// Approve has a key sign, and checks its signature. Whoever wrote the proposal has chosen its roles and its since.
+// So it refuses a sponsor's signature that would count for more, and a payer's if the proposal MayRepeat.
 func (p *Proposal) Approve(ctx context.Context, key Key) error {
 	by := key.Keyholder()
 	switch roles := p.Roles(by); {
@@ -150,6 +176,8 @@ func (p *Proposal) Approve(ctx context.Context, key Key) error {
 		return fmt.Errorf("%s is not one of the order's keyholders", FormatKeyholder(by))
 	case len(roles) > 1 && slices.Contains(roles, sponsorRole):
 		return fmt.Errorf("one signature by %s would count for %s; a sponsor needs a key of its own", FormatKeyholder(by), strings.Join(roles, ", and for "))
+	case roles[0] != sponsorRole && p.MayRepeat() != nil:
+		return ErrMayRepeat
 	}
 	return p.ask(ctx, key)
 }
@@ -245,6 +273,19 @@ func (p *Proposal) MarshalJSON() ([]byte, error) {
 	return json.Marshal(file)
 }
 
+// isInItsSpace reports that a wallet would put such a step there. In another space the same ID would be another order.
+func isInItsSpace(e *tx.Envelope, step *tx.Step) bool {
+	switch amends := step.Grant != nil || step.Control != nil || len(step.Ends) > 0; {
+	case e.Payer.HasGrant(): // the ledger takes only the grant's
+		return e.Space != tx.ControllersSpace
+	case step.Cancel:
+		return true
+	case amends:
+		return e.Space == tx.ControllersSpace && len(step.Transfers) == 0
+	}
+	return e.Space == chain.Key{}
+}
+
 // ReadProposal takes one from anybody. It checks that the ID, the steps and each signature are the envelope's.
 func ReadProposal(text []byte) (*Proposal, error) {
 	var file proposalFile
@@ -262,8 +303,10 @@ func ReadProposal(text []byte) (*Proposal, error) {
 	draft, steps, err := tx.ParseDraft(file.Envelope, encoded)
 	if err != nil {
 		return nil, err
-	} else if e := draft.Envelope(); e.ID != tx.HashID(file.ID) || file.ID != PlainID(file.ID) || e.Made == DateOfID(file.ID).IsZero() {
+	} else if e := draft.Envelope(); e.ID != tx.HashID(file.ID) || file.ID != PlainID(file.ID) || !hasItsDate(e, file.ID) {
 		return nil, fmt.Errorf("the proposal is not for the order %.40q that it names", file.ID)
+	} else if !isInItsSpace(e, &steps[0]) {
+		return nil, fmt.Errorf("the proposal keeps the ID %.40q where no wallet would look for it, so it could take effect twice", file.ID)
 	}
 	p := &Proposal{id: file.ID, hints: file.hints, draft: draft, steps: steps}
 	for _, s := range file.Signatures {
@@ -273,4 +316,14 @@ func ReadProposal(text []byte) (*Proposal, error) {
 		}
 	}
 	return p, nil
+}
+
+// hasItsDate reports that a wallet would give the ID the envelope's date.
+func hasItsDate(e *tx.Envelope, id string) bool {
+	var placed time.Time
+	if !e.Lasting() {
+		placed = time.Unix(int64(e.Date), 0)
+	}
+	s, err := named(*e, id, placed)
+	return err == nil && s.envelope.Date == e.Date && s.envelope.Made == e.Made
 }

@@ -24,8 +24,9 @@ type Request struct {
 	Amount uint64
 	// ID must be another for each of the payee's requests.
 	ID string
-	// Reference is up to 32 bytes of text, which each payee sees.
+	// Reference is up to 32 bytes of text, which each payee sees. Number takes its place for a reference that books and searches know as a number.
 	Reference string
+	Number    uint64
 	// Made is when the payee began to ask. No wallet pays it after Expires, unless that is zero.
 	Made, Expires time.Time
 	// Shares are paid to others on top of the Amount, in the same transaction.
@@ -46,6 +47,11 @@ const (
 // Order returns what pays the request. Its ID has the payee in it, so that no link can take an ID that the payer uses otherwise.
 func (r *Request) Order() (Order, error) {
 	reference, badReference := tx.TextReference(r.Reference)
+	if r.Number != 0 && r.Reference != "" {
+		return Order{}, errors.New("a request's reference is a text or a number, and not both")
+	} else if r.Number != 0 {
+		reference = tx.ShortReference(r.Number)
+	}
 	_, badMade := secondOf(r.Made)
 	_, badExpiry := secondOf(r.Expires)
 	order := Order{Key: fmt.Sprintf("request %s %s", r.To, r.ID)}
@@ -75,9 +81,12 @@ func (r *Request) Link() (string, error) {
 	if _, err := r.Order(); err != nil {
 		return "", err
 	}
-	fields := url.Values{"amount": {fmt.Sprint(r.Amount)}, "chain": {r.Chain.String()}, "id": {r.ID}, "made": {fmt.Sprint(r.Made.Unix())}}
+	fields := url.Values{"amount": {fmt.Sprint(r.Amount)}, "id": {r.ID}, "made": {fmt.Sprint(r.Made.Unix())}}
 	if r.Reference != "" {
 		fields.Set("reference", r.Reference)
+	}
+	if r.Number != 0 {
+		fields.Set("number", fmt.Sprint(r.Number))
 	}
 	if !r.Expires.IsZero() {
 		fields.Set("expires", fmt.Sprint(r.Expires.Unix()))
@@ -85,7 +94,19 @@ func (r *Request) Link() (string, error) {
 	for _, share := range r.Shares {
 		fields.Add("share", fmt.Sprint(keys.FormatAddress(share.To), ".", share.Amount))
 	}
-	return linkScheme + ":" + keys.FormatAddress(r.To) + "?" + fields.Encode(), nil
+	return linkScheme + ":" + keys.FormatAddress(r.To) + "?" + fields.Encode() + "&chain=" + r.checkedChain(), nil
+}
+
+// checkedChain writes the chain's ID with a checksum of all the terms in the case of its letters, which an earlier wallet passes over.
+// It ends the link, so even that wallet refuses one whose end is damaged.
+func (r *Request) checkedChain() string {
+	expires, _ := secondOf(r.Expires) // Order has checked it
+	hashes := []chain.Hash{r.Chain, tx.HashID(r.ID), tx.HashID(r.Reference)}
+	numbers := []uint64{uint64(r.Made.Unix()), expires, r.Number}
+	for _, share := range append([]Share{{r.To, r.Amount}}, r.Shares...) {
+		hashes, numbers = append(hashes, chain.Hash(share.To)), append(numbers, share.Amount)
+	}
+	return keys.WithChecksum(r.Chain.String(), chain.Digest("kestrel/request/v1", hashes, numbers...))
 }
 
 // QR returns the link's code as an image, with one pixel for each module and no margin.
@@ -101,8 +122,16 @@ func (r *Request) QR() (barcode.Barcode, error) {
 	return code, nil
 }
 
-// ParseRequest reads a link. It refuses a field that it does not know, since that may be a term of the payment.
-func ParseRequest(link string) (*Request, error) {
+// ErrUncheckedLink refuses a link of an earlier release, which could have lost or gained a character unnoticed.
+var ErrUncheckedLink = errors.New("it has no checksum in the capital letters of its chain, so damage to it would go unnoticed")
+
+// ParseRequest reads a link. It refuses one that fails its checksum, and a field that it does not know, since that may be a term of the payment.
+func ParseRequest(link string) (*Request, error) { return parseRequest(link, false) }
+
+// ParseRequestAsRead also takes a link with no checksum. It is for one that a program has stored, or a person has checked.
+func ParseRequestAsRead(link string) (*Request, error) { return parseRequest(link, true) }
+
+func parseRequest(link string, asRead bool) (*Request, error) {
 	head, query, _ := strings.Cut(strings.TrimSpace(link), "?")
 	scheme, address, _ := strings.Cut(head, ":")
 	if !strings.EqualFold(scheme, linkScheme) {
@@ -125,6 +154,13 @@ func ParseRequest(link string) (*Request, error) {
 	if err == nil {
 		_, err = r.Order()
 	}
+	switch spelled := fields.Get("chain"); {
+	case err != nil || spelled == r.checkedChain():
+	case spelled != r.Chain.String():
+		err = errors.New("it fails its checksum, so it has been damaged")
+	case !asRead:
+		err = ErrUncheckedLink
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the link is no sound payment request: %w", err)
 	}
@@ -146,6 +182,8 @@ func (r *Request) read(name, value string) (err error) {
 		r.ID = value
 	case "reference":
 		r.Reference = value
+	case "number":
+		r.Number, err = strconv.ParseUint(value, 10, 64)
 	case "made":
 		err = readTime(&r.Made)
 	case "expires":

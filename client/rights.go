@@ -41,6 +41,8 @@ func (s *subject) judgeRights(o Outcome, seen *sight) (Outcome, error) {
 	switch {
 	case err != nil:
 		return o, forNow{err}
+	case s.toOwnKey && seen.signers(e.Payer).Address() != e.Payer.Account: // on every proof, since the first may be from before a handover
+		return o, forNow{ErrNeedsTo}
 	case s.closes != 0 && seen.Second > s.closes:
 		return o, forNow{fmt.Errorf("%w at %s, and %q is not paid", ErrExpired, secondText(s.closes), s.id)}
 	case s.opens != 0 && !e.Lasting():

@@ -105,7 +105,7 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 	}
 	s, err := named(w.base, order.Key, order.Placed)
 	if err == nil {
-		s.isNew, s.hints.WithdrawsTo, err = isNew, order.withdrawsTo, s.setSteps(steps)
+		s.isNew, s.hints.WithdrawsTo, s.toOwnKey, err = isNew, order.withdrawsTo, order.toOwnKey, s.setSteps(steps)
 	}
 	if err == nil && isNew {
 		err = w.Placing(s.id)
@@ -119,7 +119,7 @@ func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
 	if w.Sponsor != nil {
 		order.envelope.Sponsor, order.hints.Grants = new(w.Sponsor.authority()), append(order.hints.Grants, w.Sponsor.Grant)
 	}
-	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps, unblock: w.unblock}
+	return &errand{client: w.client, order: order, want: Final, signer: w.sign, keys: w.keys, steps: steps, unblock: w.unblock}
 }
 
 // carryOut is run for a caller to whom a cancel is a failure, and so is a grant that was made earlier and has ended.
@@ -150,16 +150,20 @@ func (w *Wallet) sign(ctx context.Context, p *Proposal) error {
 // CancelOrder ends an order by its Key and Placed, whoever has signed for it or will, and waits until that is final.
 // The outcome's State is Cancelled, or else Paid or Dropped if the cancel came too late. After an error the order may still pay.
 // The ledger can't tell a mistyped ID from an order that has not reached it, and cancels that too.
+// A grant's payee should give the order's terms, without which a cancel that comes too late fails with ErrNeedsTerms.
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
 	s, err := named(w.base, order.Key, order.Placed)
+	if err == nil && s.isPayees() && order.hasTerms() {
+		err = w.compare(s, order)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
 	return w.cancel(ctx, s)
 }
 
-// cancel takes an order with no terms.
 func (w *Wallet) cancel(ctx context.Context, order *subject) (Outcome, error) {
+	order.envelope.Total = 0 // whatever its terms, a cancel spends nothing of a limit
 	found, err := w.errand(order, []tx.Step{{Cancel: true}}).run(ctx)
 	return found.Outcome, err
 }
@@ -200,13 +204,11 @@ func (c *Client) Show(ctx context.Context, payer chain.Key, order Order) (Outcom
 }
 
 // Show is Client.Show for the wallet's orders, which are apart from the payer's own if its grant names a payee.
+// It takes a capture for its Order. A payee's order is Paid only if it has its terms: see ErrNeedsTerms.
 func (w *Wallet) Show(ctx context.Context, order Order) (Outcome, error) {
 	s, err := named(w.base, order.Key, order.Placed)
-	if err == nil && (order.hasOneTransfer() || len(order.Transfers) > 0) {
-		var steps []tx.Step
-		if steps, err = order.steps(); err == nil {
-			err = s.setSteps(steps)
-		}
+	if err == nil && order.hasTerms() {
+		err = w.compare(s, order)
 	} else if err == nil {
 		s.addSeries(order.Key, s.envelope.Date) // it may be a payroll's name
 	}
@@ -215,6 +217,17 @@ func (w *Wallet) Show(ctx context.Context, order Order) (Outcome, error) {
 	}
 	found, err := w.client.show(ctx, s)
 	return found.Outcome, err
+}
+
+// compare gives a subject that is only looked up the order's terms, whether it was pulled or captured.
+func (w *Wallet) compare(s *subject, order Order) error {
+	steps, err := order.steps()
+	if err != nil {
+		return err
+	} else if w.base.Payer.HasGrant() && s.envelope.Lasting() && s.setSteps(w.capturing(steps[0])) == nil {
+		s.captured = s.terms
+	}
+	return s.setSteps(steps)
 }
 
 func (c *Client) show(ctx context.Context, order *subject) (finding, error) {

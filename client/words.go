@@ -26,7 +26,9 @@ func (p *Proposal) Words() string {
 				say("  Pay %s", transferWords(t))
 			}
 		}
-		if step.Cancel {
+		if step.Cancel && e.Space == tx.ControllersSpace {
+			say("  Cancel the change of grants or of the controller that has this ID. THIS STOPS NO PAYMENT.")
+		} else if step.Cancel {
 			say("  Cancel this order, so that it never takes effect.")
 		}
 		if step.Grant != nil {
@@ -38,18 +40,24 @@ func (p *Proposal) Words() string {
 		if step.Control != nil {
 			say("  HAND THE WHOLE ACCOUNT OVER to %s. Its grants stay, unless this ends them.", DescribeKeyholders(step.Control.Keyholders))
 		}
-		if len(step.Imports) > 0 {
-			say("  Close %d orders as an earlier release's, so that they never pay.", len(step.Imports))
+		for _, old := range step.Imports {
+			say("  Close the order %s, with the terms %x, as an earlier release's, so that it never pays.", GrantName(old.Key), old.Terms)
 		}
-		if step.Migrate != nil {
-			say("  Migrate the account, which bars its plain payments.")
+		if m := step.Migrate; m != nil {
+			say("  Migrate the account as of %s, after %d payments, which bars its plain payments.", secondText(m.Second), m.Count)
 		}
 	}
 	if e.Total > 0 {
 		say("It pays %s in all.", amountText(e.Total))
 	}
-	if e.Payer.HasGrant() {
-		say("It is signed under the grant %s.", nameOfGrant(e.Payer.Account, e.Payer.Grant, p.hints.Grants))
+	say("It is signed %s.", p.signerWords(&e.Payer))
+	if e.Placed != 0 {
+		say("It is a payroll of %s.", secondText(e.Placed))
+	}
+	if e.Cutover == tx.Never {
+		say("It is for the account before its migration.")
+	} else if e.Cutover != 0 {
+		say("It is for the account since its migration at %s.", secondText(e.Cutover))
 	}
 	if !e.Lasting() {
 		say("It is dated %s, and another date would be another order.", secondText(e.Date))
@@ -66,10 +74,18 @@ func (p *Proposal) Words() string {
 	}
 	if e.Sponsor != nil {
 		feePayer = "The sponsor " + keys.FormatAddress(e.Sponsor.Account)
+		say("Its sponsor signs %s.", p.signerWords(e.Sponsor))
 	}
 	say("%s pays the fee, which is %s.", feePayer, fee)
-	say("It counts from %s until %s, on the chain %.12s.", secondText(e.Since), secondText(e.Expiry), e.Chain)
+	say("It counts from %s until %s, on the chain %s.", secondText(e.Since), secondText(e.Expiry), e.Chain)
 	return text.String()
+}
+
+func (p *Proposal) signerWords(a *tx.Authority) string {
+	if a.HasGrant() {
+		return fmt.Sprintf("under the grant %s, by %s", nameOfGrant(a.Account, a.Grant, p.hints.Grants), DescribeKeyholders(a.Keyholders))
+	}
+	return "by " + DescribeKeyholders(a.Keyholders)
 }
 
 func transferWords(t tx.Transfer) string {

@@ -11,7 +11,12 @@ import (
 // FormatAddress writes an address for people to pass on: hex, with a checksum in
 // the case of its letters. Letter i is a capital if bit i of the checksum is set.
 func FormatAddress(address chain.Key) string {
-	text, sum := []byte(address.String()), chain.Digest("kestrel/address/v1", []chain.Hash{chain.Hash(address)})
+	return WithChecksum(address.String(), chain.Digest("kestrel/address/v1", []chain.Hash{chain.Hash(address)}))
+}
+
+// WithChecksum puts a sum into the case of up to 256 hex digits.
+func WithChecksum(digits string, sum chain.Hash) string {
+	text := []byte(digits)
 	for i, digit := range text {
 		isLetter, isSet := digit>>6, sum[i/8]>>(7-i%8)&1 // both are random, so a branch would cost more than the hash
 		text[i] -= (isLetter & isSet) * ('a' - 'A')

@@ -143,7 +143,11 @@ func (c *walletNewCommand) Run() error {
 	if passphrase != "" {
 		needs = "has it and its passphrase"
 	}
-	fmt.Fprintf(os.Stderr, "Wrote %s. Whoever %s can spend the wallet's money, and nobody else can.\n", c.Key, needs)
+	if c.TestWallet != nil {
+		fmt.Fprintf(os.Stderr, "Wrote %s. Use it only on a devnet: it is %s.\n", c.Key, testKeyWords)
+	} else {
+		fmt.Fprintf(os.Stderr, "Wrote %s. Whoever %s can spend the wallet's money, and nobody else can.\n", c.Key, needs)
+	}
 	return c.printAddress(key.Public())
 }
 
@@ -153,6 +157,8 @@ func (c *walletAddressCommand) Run() error {
 	key, err := c.public()
 	if err != nil {
 		return err
+	} else if os.Getenv("KESTREL_DEVNET") == "" && isTestWallet(key) {
+		fmt.Fprintf(os.Stderr, "Give this address out only on a devnet: it is %s.\n", testKeyWords)
 	}
 	return c.printAddress(key)
 }

@@ -82,7 +82,7 @@ func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isP
 	outcome, err := p.look(ctx, &asked)
 	if err == nil && outcome.State == client.Unpaid {
 		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add --no-record.\n"+
-			"A payroll goes after --name, and a single order needs its --placed if it has one", n.ID)
+			"A payroll goes after --name, a checkout needs its link, and a single order needs its --placed if it has one", n.ID)
 	}
 	return n, err
 }
@@ -92,7 +92,7 @@ func (c *cancel) run(ctx context.Context, p *payer) {
 	var outcome client.Outcome
 	var line client.PayrollOutcome
 	if !c.isPayroll {
-		outcome, c.err = p.CancelOrder(ctx, client.Order{Key: c.ID, Placed: c.Placed})
+		outcome, c.err = p.cancelOrder(ctx, c.note)
 	}
 	if c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0) {
 		line, c.err = p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})

@@ -82,8 +82,10 @@ func (c *walletClaimCommand) claimAll(ctx context.Context, nodes *client.Client,
 		pay(account, to, signers...)
 	}
 	pay(chain.ExitOf(own), own)
-	if failures == nil && len(payouts) == 0 {
-		failures = fmt.Errorf("the chain has closed, and the proofs show no money of %s", keys.FormatAddress(account))
+	if failures == nil && len(payouts) == 0 && c.Proofs != "" {
+		failures = fmt.Errorf("%s has no proof of any money of %s; if it may be only a part, get one that is whole", c.Proofs, keys.FormatAddress(account))
+	} else if failures == nil && len(payouts) == 0 {
+		failures = fmt.Errorf("the chain has closed, and a node that has its last ledger knows of no money of %s", keys.FormatAddress(account))
 	}
 	return errors.Join(c.printPayouts(payouts), failures)
 }

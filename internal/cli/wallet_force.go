@@ -12,7 +12,7 @@ import (
 )
 
 // force keeps no note, since its caller has the ID.
-func (c *walletWithdrawCommand) force(ctx context.Context) error {
+func (c *walletWithdrawCommand) force(ctx context.Context, toOwnKey bool) error {
 	if c.ID == nil || c.Placed != nil {
 		return errors.New("--force needs an --id of your own and no --placed, so that it and an ordinary withdrawal under that ID pay once")
 	}
@@ -36,9 +36,14 @@ func (c *walletWithdrawCommand) force(ctx context.Context) error {
 		})
 		if err != nil {
 			return fmt.Errorf("this run has sent nothing: %w", adviseOnPayee(err))
+		} else if err := c.checkNoTestWallet(to); err != nil {
+			return err
 		}
 		posted := false
 		forced := client.Forced{ID: *c.ID, Account: account, To: to, Amount: uint64(c.Amount), Reference: uint64(given(c.Reference)), MaxFee: uint64(given(c.MaxFee)), UnusedID: c.UnusedID}
+		if toOwnKey { // the library checks who controls the default
+			forced.To = chain.Key{}
+		}
 		forced.Posted = func(movement uint64) {
 			posted = true
 			fmt.Fprintf(os.Stderr, "The anchor has it as movement %d. The validators must make that, or the chain closes.\n", movement)
@@ -49,10 +54,10 @@ func (c *walletWithdrawCommand) force(ctx context.Context) error {
 		} else if err != nil && posted {
 			return fmt.Errorf("%w\nIt may still pay. To go on waiting, run the same command, which pays at most once", err)
 		} else if err != nil {
-			return err
+			return adviseOnTo(err)
 		}
 		shown := show(outcome)
 		shown.Payer, shown.Transfers = &forced.Account, []tx.Transfer{{To: chain.ExitOf(to), Amount: forced.Amount, Reference: tx.ShortReference(forced.Reference)}}
-		return c.claim(ctx, &payer{nodes: nodes}, to, shown)
+		return c.claim(ctx, nodes, to, shown)
 	})
 }

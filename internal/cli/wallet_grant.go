@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/keys"
@@ -78,7 +78,7 @@ type walletGrantMakeCommand struct {
 	Limit  *number     `placeholder:"N" help:"The most that its keys may spend in each --period, with their fees."`
 	Period *period     `placeholder:"LENGTH" help:"Such as 1h, 1d or 28d. Periods count from 1970, so a day begins at midnight in UTC."`
 	Hold   *number     `placeholder:"N" help:"Reserve this much now. You can't take it back before --until."`
-	Payee  *keys.Payee `placeholder:"ADDRESS" help:"The only address that it may pay. Its key is the default for --signers."`
+	Payee  *keys.Payee `placeholder:"ADDRESS" help:"The only address that it may pay. Whoever controls that is the default for --signers."`
 	Until  *moment     `placeholder:"TIME" help:"The grant's end, such as 2027-01-31T09:00:00Z. A hold needs one."`
 	keyholderFlags
 	signerFlags
@@ -100,11 +100,14 @@ func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 		if c.Payee != nil {
 			if g.Payee, err = c.Payee.Key(func(address chain.Key) (bool, error) { return p.nodes.HasAccount(ctx, address) }); err != nil {
 				return err
-			} else if c.Signers == nil {
-				c.Signers = []keyholder{keyholder(keyholderOf(g.Payee))}
 			}
 		}
-		if g.Keyholders, err = c.keyholders(); err != nil {
+		if c.Payee != nil && c.Signers == nil {
+			g.Keyholders, err = controllerOf(ctx, p.nodes, g.Payee)
+		} else {
+			g.Keyholders, err = c.keyholders()
+		}
+		if err != nil {
 			return err
 		}
 		outcome, err := p.Amend(ctx, client.Change{Name: c.Name, Grant: &g, End: c.End})
@@ -115,6 +118,15 @@ func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 		}
 		return c.reportDone(outcome, fmt.Sprintf("The grant %q is made.", outcome.Key))
 	})
+}
+
+// controllerOf takes an address for a key only if it has no account, and so can't have replaced that.
+func controllerOf(ctx context.Context, nodes *client.Client, address chain.Key) (tx.Keyholders, error) {
+	holders, err := nodes.Controller(ctx, address)
+	if refusal, refused := errors.AsType[*client.Refusal](err); refused && refusal.Code == api.CodeUnknownSender {
+		return tx.OneKey(address), nil
+	}
+	return holders, err
 }
 
 type walletGrantEndCommand struct {
@@ -157,17 +169,34 @@ func (c *walletControlCommand) Run(ctx context.Context) error {
 		if !present.Equal(holders) {
 			outcome, err = p.Amend(ctx, client.Change{Controller: &holders, End: c.End})
 		} else { // a repeat
-			for _, name := range c.End {
-				if _, err := p.EndGrant(ctx, name); err != nil {
-					return err
-				}
-			}
+			err = p.endGrants(ctx, c.End)
 		}
 		if err != nil {
 			return err
 		}
 		return c.reportDone(outcome, fmt.Sprintf("The account is controlled by %s.", client.DescribeKeyholders(holders)))
 	})
+}
+
+// endGrants ends all that still stand by one order, which may so be one proposal.
+func (p *payer) endGrants(ctx context.Context, names []string) error {
+	var standing []string
+	for _, name := range names {
+		_, _, err := p.nodes.Grant(ctx, p.Address(), name)
+		if err == nil {
+			standing = append(standing, name)
+		} else if errors.Is(err, client.ErrNoGrant) {
+			_, err = p.EndGrant(ctx, name) // it fails for one that was never made
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if standing == nil {
+		return nil
+	}
+	_, err := p.Amend(ctx, client.Change{End: standing})
+	return err
 }
 
 // reportDone prints the final outcome of an order that is no single payment.
@@ -177,16 +206,6 @@ func (f *walletFlags) reportDone(o client.Outcome, words string) error {
 	}
 	_, err := fmt.Printf("%s\n%s\n", statusWords[chain.StatusFinal].label, plainText(words))
 	return err
-}
-
-// reportPaid prints that of a payment which has no note in the record.
-func (f *walletFlags) reportPaid(o client.Outcome, payer chain.Key, transfers []tx.Transfer) error {
-	if o.Earlier && o.Receipt.Status.Paid() {
-		fmt.Fprintln(os.Stderr, "An earlier run made this payment, and it was not made again.")
-	}
-	shown := show(o)
-	shown.Payer, shown.Transfers = &payer, transfers
-	return f.reportOutcome(shown)
 }
 
 type walletGrantListCommand struct {

@@ -28,13 +28,10 @@ func (f *merchantFlags) take(ctx context.Context, how func(*client.Wallet, conte
 	} else if f.payee, err = f.address(f.Payee); err != nil {
 		return err
 	}
-	order := client.Order{Key: f.ID, Transfers: []tx.Transfer{{To: f.payee, Amount: uint64(f.Amount), Reference: tx.Reference(given(f.Reference))}}}
+	n := &note{ID: f.ID, Transfer: &tx.Transfer{To: f.payee, Amount: uint64(f.Amount), Reference: tx.Reference(given(f.Reference))}}
 	return f.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
-		outcome, err := how(p.Wallet, ctx, order, client.Final)
-		if err != nil {
-			return err
-		}
-		return f.reportPaid(outcome, p.Address(), order.Transfers)
+		place := func() (client.Outcome, error) { return how(p.Wallet, ctx, n.order(), client.Final) }
+		return p.deliver(delivery{note: n, place: place, report: f.reportOutcome})
 	})
 }
 

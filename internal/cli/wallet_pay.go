@@ -3,13 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"reflect"
 	"strings"
-	"syscall"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -90,6 +89,8 @@ func (f *orderFlags) carryOut(ctx context.Context, s singleOrder) error {
 		return errors.New("--id is empty")
 	} else if f.ID == nil && f.Placed != nil {
 		return errors.New("--placed needs an --id, by which a repeat is known")
+	} else if f.ID == nil && f.Unsigned != "" { // only an order with no date can be proposed again
+		f.ID = new("proposal-" + strings.ToLower(rand.Text()))
 	}
 	return f.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -111,59 +112,28 @@ func (f *orderFlags) send(ctx context.Context, p *payer, s singleOrder, underWay
 	})
 	if err != nil {
 		return fmt.Errorf("this run has sent nothing: %w", adviseOnPayee(err))
+	} else if err := f.checkNoTestWallet(s.transfer.To); err != nil {
+		return err
 	}
-	order, paid := client.Order{Key: given(f.ID), Placed: given(f.Placed).Time}, s.transfer
+	paid := s.transfer
 	if s.command == "withdraw" {
 		paid.To = chain.ExitOf(paid.To)
 	}
-	untold := p.untold(s.command, s.transfer.To, paid)
+	n, untold := &note{ID: given(f.ID), Placed: given(f.Placed).Time, Transfer: &paid}, p.untold(s.command, s.transfer.To, paid)
 	defer func() { untold.release() }()
 	if f.ID == nil {
-		if order.Key, err = untold.takeUp(ctx); err != nil {
+		if n.ID, err = untold.takeUp(ctx); err != nil {
 			return err
-		} else if order.Key != "" {
-			fmt.Fprintf(os.Stderr, "Going on with order %q, whose command was cut short. For a second payment, run this again once it has ended.\n", order.Key)
+		} else if n.ID != "" {
+			fmt.Fprintf(os.Stderr, "Going on with order %q, whose command was cut short. For a second payment, run this again once it has ended.\n", n.ID)
 		}
 	}
-	// The order is named before it leaves, so that even a run that is killed leaves the way to find out.
-	id, isNew, sent := client.PlainID(order.Key), order.Key == "", false
-	p.Placing = func(made string) error { id = made; return untold.mark(made) }
-	p.Sending = func(t *tx.Signed) {
-		if underWay(); f.ID != nil && !sent {
-			_ = p.record.write(&note{ID: id, Placed: order.Placed, Transfer: &paid}) // the caller has the ID, so the note is only a help
-		}
-		sent = true
-		fmt.Fprintf(os.Stderr, "Sending transaction %s, as order %q.\n", t.ID(), id)
-	}
-	outcome, err := s.place(ctx, p, order, s.transfer)
-	switch underWay(); {
-	case err != nil && isNew && !sent:
-		return errors.Join(fmt.Errorf("nothing was sent: %w", err), p.record.forget(id, order.Placed))
-	case isOver(err) && (sent || !errors.Is(err, client.ErrKeyReused)): // or else the note is that of the ID's true order
-		return errors.Join(err, p.record.forget(id, order.Placed))
-	case err != nil:
-		return adviseOnOrder(err, id, order.Placed, f.who(), sent)
-	case outcome.Earlier && outcome.Receipt.Status.Paid():
-		fmt.Fprintln(os.Stderr, "An earlier run made this payment, and it was not made again.")
-	}
-	signal.Ignore(syscall.SIGPIPE) // a reader that has seen enough must not leave the order untold
-	shown := show(outcome)
-	shown.Payer, shown.Transfers = new(p.Address()), []tx.Transfer{paid}
-	if err = s.report(ctx, p, s.transfer.To, shown); errors.Is(err, errUnwritten) {
-		return err
-	} else if outcome.Receipt.Status.Paid() {
-		_ = p.record.keep(note{ID: id, Transfer: &paid}, singleNotes, singlesKept) // it is only a help
-	}
-	return errors.Join(err, p.record.forget(id, order.Placed))
-}
-
-func adviseOnOrder(err error, id string, placed time.Time, who string, sent bool) error {
-	switch date := placedFlag(placed); {
-	case errors.Is(err, client.ErrNeedsArchive):
-		return fmt.Errorf("%w\nRun the same command with %s%s, and with an archive in --node. Don't pay it in another way", err, shellFlag("--id", id), date)
-	case sent:
-		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with %[2]s%[3]s, which pays at most once.\n"+
-			"Without it, you could pay a second time. To stop it, run: kestrel wallet cancel%[5]s%[3]s %[4]s", err, shellFlag("--id", id), date, shellOperand(id), who)
-	}
-	return err
+	p.Placing = func(made string) error { n.ID = made; return untold.mark(made) }
+	return p.deliver(delivery{
+		note: n, isUntold: f.ID == nil, underWay: underWay,
+		place: func() (client.Outcome, error) {
+			return s.place(ctx, p, client.Order{Key: n.ID, Placed: n.Placed}, s.transfer)
+		},
+		report: func(shown shownOutcome) error { return s.report(ctx, p, s.transfer.To, shown) },
+	})
 }

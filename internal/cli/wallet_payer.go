@@ -28,6 +28,9 @@ type payer struct {
 	*client.Wallet
 	nodes  *client.Client
 	record record
+	access client.Access
+	// walletIn returns a like wallet whose orders lie in some space.
+	walletIn func(space chain.Key) *client.Wallet
 }
 
 // accountFlags are those of a command that may be about another account than the key's.
@@ -70,16 +73,20 @@ func (f *signerFlags) usePayer(ctx context.Context, signs bool, run func(context
 		return err
 	}
 	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
-		w := nodes.WalletAt(client.Access{Account: account, Grant: f.Grant, Payee: f.payee}, signers...)
-		if w.At, w.MaxFee = given(f.At).Time, uint64(given(f.MaxFee)); f.Sponsor != nil {
-			w.Sponsor = &client.Access{Account: chain.Key(*f.Sponsor), Grant: f.SponsorGrant}
+		walletIn := func(space chain.Key) *client.Wallet {
+			w := nodes.WalletAt(client.Access{Account: account, Grant: f.Grant, Payee: space}, signers...)
+			if w.At, w.MaxFee = given(f.At).Time, uint64(given(f.MaxFee)); f.Sponsor != nil {
+				w.Sponsor = &client.Access{Account: chain.Key(*f.Sponsor), Grant: f.SponsorGrant}
+			}
+			return w
 		}
 		dir, err := f.openRecord(nodes)
 		if err != nil {
 			return err
 		}
 		own, _ := f.public() // a command with --account may have no key
-		return f.propose(run(ctx, &payer{w, nodes, record{dir, nodes.ChainID(), account, own, f.who()}}))
+		notes, access := record{dir, nodes.ChainID(), account, own, f.who(), f.payee}, client.Access{Account: account, Grant: f.Grant, Payee: f.payee}
+		return f.propose(run(ctx, &payer{walletIn(f.payee), nodes, notes, access, walletIn}))
 	})
 }
 

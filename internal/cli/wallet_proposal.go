@@ -26,6 +26,8 @@ func (f *signerFlags) propose(err error) error {
 		return err
 	} else if f.Unsigned == "" {
 		return fmt.Errorf("%w.\nGive more keys with --cosigner, name your --grant, or write a proposal for the others with --unsigned FILE", unsigned)
+	} else if err := unsigned.Proposal.MayRepeat(); err != nil {
+		return fmt.Errorf("no approver could sign it: %w", err)
 	}
 	if _, err := readProposal(f.Unsigned); err != nil && !errors.Is(err, fs.ErrNotExist) { // it may be a key
 		return fmt.Errorf("name another file with --unsigned, since only a proposal is overwritten: %w", err)
@@ -154,7 +156,11 @@ func (c *walletSendCommand) Run(ctx context.Context) error {
 		case len(steps) > 1 || len(steps[0].Transfers) == 0:
 			return c.reportEnd(p, outcome, steps[0].Cancel)
 		}
-		return c.reportPaid(outcome, p.Envelope().Payer.Account, p.Steps()[0].Transfers)
+		shown := showPaid(outcome, p.Envelope().Payer.Account, p.Steps()[0].Transfers)
+		if to, withdraws := p.WithdrawsTo(); withdraws {
+			return c.reportWithdrawal(ctx, nodes, to, shown)
+		}
+		return c.reportOutcome(shown)
 	})
 }
 

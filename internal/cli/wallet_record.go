@@ -33,6 +33,8 @@ type record struct {
 	// key is the command's, and who has its flags that name another account or a grant.
 	key chain.Key
 	who string
+	// space is that of the command's orders.
+	space chain.Key
 }
 
 type note struct {
@@ -43,6 +45,12 @@ type note struct {
 	Who    string    `json:"who,omitempty"`
 	ID     string    `json:"id"`
 	Placed time.Time `json:"placed,omitzero"`
+	// Space is the order's, and Grant the one that it was signed under. Name is the ID of the request that it pays.
+	Space chain.Key `json:"space,omitzero"`
+	Grant string    `json:"grant,omitempty"`
+	Name  string    `json:"name,omitempty"`
+	// Transfers are those of an order that has several.
+	Transfers []tx.Transfer `json:"transfers,omitempty"`
 	// Transfer is a single order's. Rows has a mark for each of a payroll's.
 	Transfer *tx.Transfer `json:"transfer,omitempty"`
 	Rows     []byte       `json:"rows,omitempty"`
@@ -57,7 +65,15 @@ type note struct {
 
 // pathOf names the note of an order that its caller has named.
 func (r record) pathOf(id string, placed time.Time) string {
-	return filepath.Join(r.dir, "order-"+shortHash(r.chainID, r.payer, client.PlainID(id), placed.Unix()))
+	return filepath.Join(r.dir, "order-"+shortHash(r.chainID, r.owner(), client.PlainID(id), placed.Unix()))
+}
+
+// owner keeps the names of a payee's notes apart from the payer's own.
+func (r record) owner() string {
+	if r.space == (chain.Key{}) {
+		return r.payer.String()
+	}
+	return r.payer.String() + r.space.String()
 }
 
 func shortHash(parts ...any) string {
@@ -116,7 +132,7 @@ func (r record) notes(patterns ...string) (notes []*note, _ error) {
 		for _, path := range r.glob(pattern) {
 			if n, err := readNote(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
-			} else if err == nil && n.Chain == r.chainID && n.Payer == r.payer {
+			} else if err == nil && n.Chain == r.chainID && n.Payer == r.payer && (n.Space == chain.Key{} || n.Key == r.key) {
 				notes = append(notes, n)
 			}
 		}
@@ -166,6 +182,7 @@ func (r record) forget(id string, placed time.Time) (err error) {
 
 // close notes that an order has ended, and that some command has said so. anyPaid is false if it paid nothing.
 func (r record) close(n *note, anyPaid bool) error {
+	r.space = n.Space
 	switch kept := *n; {
 	case r.dir == "" || !anyPaid:
 	case strings.HasPrefix(filepath.Base(n.path), "untold-"): // its own command may yet be repeated
@@ -175,6 +192,8 @@ func (r record) close(n *note, anyPaid bool) error {
 		if err := r.keep(kept, paidNotes, payrollsKept); err != nil {
 			return err
 		}
+	case n.Name != "" || n.Space != chain.Key{}: // the ledger knows neither the name nor the terms
+		_ = r.keep(kept, singleNotes, singlesKept) // it is only a help
 	}
 	return r.forget(n.ID, n.Placed)
 }
@@ -193,7 +212,7 @@ func (r record) keep(n note, kind string, most int) error {
 }
 
 func (r record) keptPath(kind, id string) string {
-	return filepath.Join(r.dir, strings.TrimSuffix(kind, "*")+shortHash(r.chainID, r.payer, client.PlainID(id)))
+	return filepath.Join(r.dir, strings.TrimSuffix(kind, "*")+shortHash(r.chainID, r.owner(), client.PlainID(id)))
 }
 
 // dropSingles forgets the orders beside which a payroll has paid, so that next month's is not asked again.

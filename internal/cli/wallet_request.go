@@ -38,8 +38,8 @@ func (s *share) UnmarshalText(text []byte) (err error) {
 type walletRequestCommand struct {
 	Amount    number      `arg:"" help:"Whole units, for the payee."`
 	To        *keys.Payee `placeholder:"ADDRESS" help:"The payee, if not the wallet's own address."`
-	ID        string      `help:"Your own ID for the debt, such as its basket's (default: a random one). One account pays one ID once."`
-	Reference string      `placeholder:"TEXT" help:"Up to 32 bytes that the payer and each payee see."`
+	ID        *string     `help:"Your own ID for the debt, such as its basket's (default: a random one). One account pays one ID once."`
+	Reference string      `placeholder:"TEXT" help:"A number, as in 'wallet pay', or up to 32 bytes of other text. The payer and each payee see it."`
 	Share     []share     `sep:"none" placeholder:"ADDRESS=AMOUNT" help:"Pay this to another on top, in the same transaction. It may be repeated."`
 	Until     *moment     `placeholder:"TIME" help:"When wallets stop paying it, such as 2027-01-31T09:00:00Z."`
 	QR        string      `name:"qr" type:"path" placeholder:"FILE.png" help:"Write the link as a QR code too."`
@@ -49,8 +49,13 @@ type walletRequestCommand struct {
 
 func (c *walletRequestCommand) Run(ctx context.Context) error {
 	r := client.Request{
-		Amount: uint64(c.Amount), ID: cmp.Or(client.PlainID(c.ID), strings.ToLower(rand.Text())), Reference: c.Reference,
+		Amount: uint64(c.Amount), ID: client.PlainID(*cmp.Or(c.ID, new(strings.ToLower(rand.Text())))), Reference: c.Reference,
 		Made: time.Now(), Expires: given(c.Until).Time,
+	}
+	if r.ID == "" {
+		return errors.New("--id is empty")
+	} else if short, err := sheet.Whole(c.Reference); err == nil {
+		r.Reference, r.Number = "", short
 	}
 	for _, s := range c.Share {
 		r.Shares = append(r.Shares, client.Share(s))
@@ -61,7 +66,7 @@ func (c *walletRequestCommand) Run(ctx context.Context) error {
 		} else {
 			r.To, err = c.To.Key(keys.AsRead(false))
 		}
-		if err != nil {
+		if err = cmp.Or(err, c.checkNoTestWallet(r.To)); err != nil {
 			return err
 		}
 		link, err := r.Link()
@@ -102,27 +107,32 @@ func writeQR(path string, r *client.Request) error {
 }
 
 type walletCheckoutCommand struct {
-	Link string `arg:"" help:"A payment request, which begins with kestrel: and needs quotes in a shell."`
+	Link   string `arg:"" help:"A payment request, which begins with kestrel: and needs quotes in a shell."`
+	AsRead bool   `help:"Accept an earlier release's link, which has no checksum, since every term has been checked."`
 	consentFlags
 	signerFlags
 }
 
 func (c *walletCheckoutCommand) Run(ctx context.Context) error {
 	r, err := client.ParseRequest(c.Link)
+	if errors.Is(err, client.ErrUncheckedLink) && c.AsRead {
+		r, err = client.ParseRequestAsRead(c.Link)
+	} else if errors.Is(err, client.ErrUncheckedLink) {
+		err = fmt.Errorf("%w.\nAsk the payee for a new one, or check each term with them and add --as-read", err)
+	}
 	if err != nil {
 		return printable(err)
 	}
+	order, _ := r.Order() // it is sound
+	n := &note{ID: order.Key, Name: r.ID}
+	n.setTransfers(order.Transfers)
 	c.Yes = c.Yes || c.Unsigned != "" // its approvers are asked
 	if err := c.consent(ctx, r.Words()); err != nil || c.DryRun {
 		return err
 	}
 	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
-		outcome, err := p.PayRequest(ctx, r, client.Final)
-		if err != nil {
-			return err
-		}
-		order, _ := r.Order() // it has paid
-		return c.reportPaid(outcome, p.Address(), order.Transfers)
+		place := func() (client.Outcome, error) { return p.PayRequest(ctx, r, client.Final) }
+		return p.deliver(delivery{note: n, place: place, report: c.reportOutcome})
 	})
 }
 
@@ -133,7 +143,7 @@ type walletAwaitCommand struct {
 }
 
 func (c *walletAwaitCommand) Run(ctx context.Context) error {
-	r, err := client.ParseRequest(c.Link)
+	r, err := client.ParseRequestAsRead(c.Link) // a seller may have stored an earlier release's
 	if err != nil {
 		return printable(err)
 	}

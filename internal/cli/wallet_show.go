@@ -44,17 +44,6 @@ type shownOrder struct {
 	shownRows
 }
 
-// look asks the ledger about a note's order. A payroll's date is no part of its name.
-func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
-	order := client.Order{Key: n.ID, Placed: n.Placed}
-	if n.Rows != nil {
-		order.Placed = time.Time{}
-	} else if n.Transfer != nil {
-		order.Transfers = []tx.Transfer{*n.Transfer}
-	}
-	return p.nodes.Show(ctx, p.Address(), order)
-}
-
 func hasEnded(state client.State) bool {
 	return state == client.Paid || state == client.Cancelled || state == client.Dropped || state == refused
 }
@@ -68,13 +57,16 @@ func (p *payer) closeNote(n *note, o shownOrder) error {
 }
 
 type walletShowCommand struct {
-	ID     string  `arg:"" help:"The order's ID, or the payroll's name."`
-	Placed *moment `placeholder:"TIME" help:"The date that the order was given with --placed."`
+	ID     string        `arg:"" help:"The order's ID, a request's link, or the name of a payroll or a grant."`
+	Placed *moment       `placeholder:"TIME" help:"The date that the order was given with --placed."`
+	Grant  string        `placeholder:"NAME" help:"The grant that it was signed under."`
+	Payee  *keys.Address `placeholder:"ADDRESS" help:"For a pull or a capture, the grant's payee, if that is not the key's address."`
 	accountFlags
 }
 
 func (c *walletShowCommand) Run(ctx context.Context) error {
-	return c.usePayer(ctx, false, func(ctx context.Context, p *payer) error {
+	who := signerFlags{Grant: c.Grant, accountFlags: c.accountFlags, payee: chain.Key(given(c.Payee))}
+	return who.usePayer(ctx, false, func(ctx context.Context, p *payer) error {
 		n, noted, err := p.noteOf(c.ID, c.Placed)
 		if err != nil {
 			return err
@@ -95,30 +87,6 @@ func (c *walletShowCommand) Run(ctx context.Context) error {
 		}
 		return p.closeNote(n, shown)
 	})
-}
-
-// noteOf returns the note of an unfinished order, or else a new one. It refuses a date that differs from the note's.
-func (p *payer) noteOf(id string, placed *moment) (_ *note, noted bool, _ error) {
-	notes, err := p.record.unfinished()
-	notes = slices.DeleteFunc(notes, func(n *note) bool { return n.ID != client.PlainID(id) })
-	for _, n := range notes {
-		if (placed == nil && len(notes) == 1) || n.Placed.Unix() == given(placed).Unix() || n.Rows != nil || !client.DateOfID(id).IsZero() {
-			return n, true, nil
-		}
-	}
-	for _, n := range p.record.elsewhere() {
-		if n.ID == client.PlainID(id) {
-			return nil, false, fmt.Errorf("this key has sent %q from another account; add --account %s, and to cancel it, the --grant that it had", n.ID, keys.FormatAddress(n.Payer))
-		}
-	}
-	if len(notes) > 0 {
-		sent := "no date"
-		if !notes[0].Placed.IsZero() {
-			sent = "the date " + notes[0].Placed.Format(time.RFC3339)
-		}
-		err = fmt.Errorf("this wallet has sent %q with %s; give that, or add --no-record if you mean another order", notes[0].ID, sent)
-	}
-	return &note{ID: client.PlainID(id), Placed: given(placed).Time}, false, err
 }
 
 type walletPendingCommand struct{ accountFlags }

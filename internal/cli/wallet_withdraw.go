@@ -23,6 +23,7 @@ type walletWithdrawCommand struct {
 }
 
 func (c *walletWithdrawCommand) Run(ctx context.Context) error {
+	toOwnKey := c.To == nil
 	if c.To == nil && c.Account != nil {
 		return errors.New("give --to with --account, since the key of the account's address may no longer be yours")
 	} else if c.To == nil {
@@ -37,27 +38,47 @@ func (c *walletWithdrawCommand) Run(ctx context.Context) error {
 	}
 	short := uint64(given(c.Reference))
 	if c.Force {
-		return c.force(ctx)
+		return c.force(ctx, toOwnKey)
 	}
 	return c.carryOut(ctx, singleOrder{
 		command: "withdraw", to: c.To, transfer: tx.Transfer{Amount: uint64(c.Amount), Reference: tx.ShortReference(short)},
 		place: func(ctx context.Context, p *payer, order client.Order, transfer tx.Transfer) (client.Outcome, error) {
-			order.To, order.Amount, order.Reference = transfer.To, transfer.Amount, short
-			return p.Withdraw(ctx, order)
+			if order.Amount, order.Reference = transfer.Amount, short; !toOwnKey { // the library checks who controls the default
+				order.To = transfer.To
+			}
+			outcome, err := p.Withdraw(ctx, order)
+			return outcome, adviseOnTo(err)
 		},
-		report: c.claim,
+		report: func(ctx context.Context, p *payer, to chain.Key, shown shownOutcome) error {
+			return c.claim(ctx, p.nodes, to, shown)
+		},
 	})
 }
 
-func (c *walletWithdrawCommand) claim(ctx context.Context, p *payer, to chain.Key, outcome shownOutcome) error {
-	if c.NoClaim || !outcome.Paid {
+func adviseOnTo(err error) error {
+	if errors.Is(err, client.ErrNeedsTo) {
+		return fmt.Errorf("%w; say with --to whom the anchor is to pay", err)
+	}
+	return err
+}
+
+func (c *walletWithdrawCommand) claim(ctx context.Context, nodes *client.Client, to chain.Key, outcome shownOutcome) error {
+	if c.NoClaim {
 		return c.reportOutcome(outcome)
 	}
-	claimed, err := p.nodes.Claim(ctx, to)
+	return c.reportWithdrawal(ctx, nodes, to, outcome)
+}
+
+// reportWithdrawal has the anchor pay out one that has paid.
+func (f *walletFlags) reportWithdrawal(ctx context.Context, nodes *client.Client, to chain.Key, outcome shownOutcome) error {
+	if !outcome.Paid {
+		return f.reportOutcome(outcome)
+	}
+	claimed, err := nodes.Claim(ctx, to)
 	if err != nil {
-		err = errors.Join(c.printOutcome(outcome), err)
+		err = errors.Join(f.printOutcome(outcome), err)
 	} else {
-		err = errors.Join(c.printWithdrawal(outcome, claimed), heldBack(claimed))
+		err = errors.Join(f.printWithdrawal(outcome, claimed), heldBack(claimed))
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe withdrawal is final, so don't make it again. To have it paid out, run 'kestrel wallet claim %s'", err, to)
@@ -65,9 +86,9 @@ func (c *walletWithdrawCommand) claim(ctx context.Context, p *payer, to chain.Ke
 	return nil
 }
 
-func (c *walletWithdrawCommand) printWithdrawal(outcome shownOutcome, claimed api.Claimed) error {
-	if !c.JSON {
-		return errors.Join(c.printOutcome(outcome), c.printClaim(claimed))
+func (f *walletFlags) printWithdrawal(outcome shownOutcome, claimed api.Claimed) error {
+	if !f.JSON {
+		return errors.Join(f.printOutcome(outcome), f.printClaim(claimed))
 	}
 	return unwritten(printJSON(struct {
 		shownOutcome

@@ -121,7 +121,7 @@ export class Orders {
 
   async #advance(entry: Entry, signal: AbortSignal): Promise<void> {
     const [{ wallet }, { key, to, amount, reference }] = [this, entry];
-    const request = entry.link ? parseRequest(entry.link) : undefined;
+    const request = entry.link ? parseRequest(entry.link, { asRead: true }) : undefined;
     const order = request ? orderOfRequest(request) : { key, to, amount, reference };
     const pay = (want: Firmness, options: PayOptions) =>
       request ? wallet.payRequest(request, want, options) : wallet.pay(order, want, options);
@@ -189,7 +189,7 @@ export class Orders {
 
   #row(entry: Entry, [state, detail, ...actions]: View, remarks: Record<string, string>): HTMLElement {
     const row = element<HTMLTemplateElement>("row").content.firstElementChild?.cloneNode(true) as HTMLElement;
-    const name = entry.link ? `for the request ${parseRequest(entry.link).id}` : `named ${entry.key}`;
+    const name = entry.link ? `for the request ${parseRequest(entry.link, { asRead: true }).id}` : `named ${entry.key}`;
     const named = /^auto-\d/.test(entry.key) ? "" : name;
     const reference = `${entry.reference ? `with reference ${entry.reference}` : ""} ${named}`;
     const texts = { amount: amountText(entry.amount), to: entry.to, reference, state, detail, ...remarks };

@@ -33,3 +33,6 @@ export function authorityOf({ account: typed, grant }: Access): Authority {
   const account = shaped(Hash, typed, "the account");
   return { account, grant: grant === undefined ? undefined : grantKey(account, grant) };
 }
+
+/** Reports that a space is that of a grant's payee. */
+export const isPayees = (space: Hex | undefined): space is Hex => !!space && space !== controllersSpace;

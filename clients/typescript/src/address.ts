@@ -5,9 +5,12 @@ import { inMainSubgroup } from "./subgroup.js";
 /** Writes an address for people to pass on, with a checksum in the case of its letters. */
 export function formatAddress(address: Hex): string {
   const digits = shaped(Hash, address);
-  const sum = sumOf(checksumTag, [digits]);
-  return Array.from(digits, (digit, i) => (isCapital(sum, i) ? digit.toUpperCase() : digit)).join("");
+  return withChecksum(digits, sumOf(checksumTag, [digits]));
 }
+
+/** Puts a sum into the case of some hex digits. */
+export const withChecksum = (digits: Hex, sum: Uint8Array): string =>
+  Array.from(digits, (digit, i) => (isCapital(sum, i) ? digit.toUpperCase() : digit)).join("");
 
 const [checksumTag, capitalA, smallA] = ["kestrel/address/v1", "A".charCodeAt(0), "a".charCodeAt(0)];
 const isCapital = (sum: Uint8Array, digit: number) => !!((sum[digit >> 3] ?? 0) & (128 >> (digit & 7)));

@@ -6,7 +6,7 @@ import { AnchorKeys } from "./anchorkeys.js";
 import { type Chain, Floor, floorNow } from "./chain.js";
 import { awaitRequest, pays } from "./checkout.js";
 import { Errand } from "./errand.js";
-import { hasCode, messageOf, Unknown } from "./errors.js";
+import { hasCode, Lasting, messageOf, Unknown } from "./errors.js";
 import { type Claimed, claim, type Escrow, escrowOf } from "./escrow.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry, type Visit } from "./failover.js";
@@ -25,7 +25,7 @@ import { type OrderOutcome, outcomeOf, resultOf } from "./outcome.js";
 import { Patience } from "./patience.js";
 import { type PostingsPage, readPostings } from "./postings.js";
 import type { Outcome, Proven } from "./proof.js";
-import { type Proposal, Unsigned } from "./proposal.js";
+import { mayRepeatWords, type Proposal, Unsigned } from "./proposal.js";
 import { checkFirmness, type Firmness, presentOutcome, Wait } from "./receipts.js";
 import type { PaymentRequest } from "./request.js";
 import { type Charged, feesOf, presentRules, type Rules } from "./rules.js";
@@ -269,14 +269,28 @@ export class Client {
     return retry(signal, () => chain.nodes.race(signal, (visit) => send(chain, visit, transaction, want)));
   }
 
+  /** Lets a key approve a proposal that may repeat, if a proof shows that its order had not paid by its since. It throws otherwise. */
+  async checkProposal(proposal: Proposal, options: CallOptions = {}): Promise<void> {
+    if (!proposal.mayRepeat()) return;
+    const question = { name: this.#nameOf(proposal), steps: proposal.draft.steps, want: "final" } as const;
+    const { state, records } = await new Errand(this.chain, question, signalOf(options)).see();
+    if (state !== "unpaid" || records.second < proposal.envelope.since)
+      throw new Lasting(`it is ${state}, and ${mayRepeatWords}`);
+    proposal.isProvenUnpaid = true;
+  }
+
+  #nameOf({ id, envelope }: Proposal) {
+    if (envelope.chain !== this.genesis.chainID)
+      throw new RangeError(`the proposal is for the chain ${envelope.chain.slice(0, 12)}`);
+    return { ...envelope, key: id };
+  }
+
   /** Sends a proposal that has all its signatures. Anyone may, any number of times. It ends as pay or amend does, or as cancel if it cancels. */
   async sendProposal(proposal: Proposal, want: Firmness = "final", options: CallOptions = {}): Promise<OrderOutcome> {
     checkFirmness(want);
     const [{ envelope, hints }, { steps }] = [proposal, proposal.draft];
     if (proposal.lacks().length) throw new Unsigned(proposal);
-    if (envelope.chain !== this.genesis.chainID)
-      throw new RangeError(`the proposal is for the chain ${envelope.chain.slice(0, 12)}`);
-    const [name, cancels] = [{ ...envelope, key: proposal.id }, proposal.steps[0]?.cancels];
+    const [name, cancels] = [this.#nameOf(proposal), proposal.steps[0]?.cancels];
     const question = { name, hints, opens: envelope.since, closes: envelope.expiry };
     const errand = new Errand(this.chain, { ...question, ...(cancels ? { want: "final" } : { want, steps }) }, signalOf(options));
     return (cancels ? outcomeOf : resultOf)(name, await errand.run({ keys: [], approved: proposal, steps }));

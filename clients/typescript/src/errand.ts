@@ -5,6 +5,7 @@ import { type Chain, type Floor, floorNow } from "./chain.js";
 import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, NoGrant, Refusal, Unknown, Unsettled } from "./errors.js";
 import { retry, type Visit } from "./failover.js";
 import { orGiveUp } from "./http.js";
+import { orderLifeSeconds } from "./kinds.js";
 import { type Look, look, proveRecords, type Question, routeOfGrants } from "./look.js";
 import type { Node } from "./node.js";
 import { type Key, Proposal } from "./proposal.js";
@@ -188,8 +189,18 @@ export class Errand {
     }
   }
 
-  async #sign(seen: Look | undefined, task: Task, { signal }: Visit): Promise<Transaction[]> {
+  /** Others can't tell a later since from a repeat. An earlier one is as safe, and only shortens the signing's life. */
+  async #propose(seen: Look, { keys, steps, maxFee }: Task): Promise<Proposal> {
     const { name, hints = {} } = this.question;
+    const proposal = new Proposal(name.key, await this.draft(seen, steps, maxFee), hints);
+    const { envelope } = proposal;
+    const isFresh = !this.#signing && envelope.since - name.date <= orderLifeSeconds / 2n;
+    if (!isFresh || !name.date || proposal.isHeldBy(keys) || !proposal.mayRepeat()) return proposal;
+    return new Proposal(name.key, this.#draftFrom(name.date, seen, steps, envelope.maxFee), hints);
+  }
+
+  async #sign(seen: Look | undefined, task: Task, { signal }: Visit): Promise<Transaction[]> {
+    const { name } = this.question;
     const halt = (cause: unknown) => Promise.reject(new Halted("the order is not signed", { cause }));
     const signAll = async (proposal: Proposal) => {
       const all = await proposal.gather(task.keys, this.signal);
@@ -202,8 +213,7 @@ export class Errand {
     if (seen) {
       this.#checking ??= task.check?.(seen);
       await this.#checking?.catch(halt);
-      const proposal =
-        task.approved ?? new Proposal(name.key, await this.draft(seen, task.steps, task.maxFee).catch(halt), hints);
+      const proposal = task.approved ?? (await this.#propose(seen, task).catch(halt));
       // The keyholders may have changed since an older proof.
       if (!proposal.isWithin(task.keys)) await this.#checkRecent(seen, signal);
       const { hash } = proposal.draft;

@@ -11,6 +11,8 @@ export class Refusal extends Lasting {
     readonly firstHeight = 1n,
     /** The ledger's code, if it is the ledger that does not take a transaction. */
     readonly refusal = "",
+    /** The node's last final block. It can't deny what came later. */
+    readonly finalHeight = 0n,
   ) {
     super(`${code.slice(0, 40)}: ${message.slice(0, 400)}`);
   }
@@ -26,6 +28,14 @@ export class NeedsArchive extends Unknown {
   override name = "NeedsArchive";
   constructor(key: string, cause: Unknown) {
     super(`only an archive can tell how ${JSON.stringify(key)} ended: ${cause.message}`, { cause });
+  }
+}
+
+/** A payee's order is looked up by its key alone. The payer can use that key to pay anyone anything, so give the order's terms. */
+export class NeedsTerms extends Lasting {
+  override name = "NeedsTerms";
+  constructor(key: string) {
+    super(`the key ${JSON.stringify(key)} has been used, and only the order's terms can show that this paid the payee`);
   }
 }
 

@@ -143,7 +143,7 @@ export async function payOut(
   if (proofs !== undefined) {
     // A proof also names the accounts beside its own.
     const line = proofs.split("\n").find((line) => line.includes(account) && JSON.parse(line).account === account);
-    if (!line) throw new Refusal("not_found", `the proofs have no account ${account}`);
+    if (!line) throw new Refusal("not_found", `the proofs lack the account ${account}; if they may be only a part, get them all`);
     const body = await bodyOf(line);
     return retry(signal, () => post(body));
   }
@@ -152,7 +152,9 @@ export async function payOut(
     let isProven = false;
     const claimAt = async ({ node, signal }: Visit) => {
       const text = await textAt(node, `/v1/accounts/${account}/worth`, signal).catch((error: unknown) => {
-        if (hasCode(error, "no_proof")) deniers.add(node);
+        if (!hasCode(error, "no_proof")) throw error;
+        ensure(error.finalHeight >= closed.block.height, `it is behind: the chain closed at block ${closed.block.height}`);
+        deniers.add(node);
         throw error;
       });
       const body = await bodyOf(text);

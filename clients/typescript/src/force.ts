@@ -23,6 +23,8 @@ export interface Forced {
   amount: bigint;
   reference: bigint;
   maxFee: bigint;
+  /** Says that the caller has named no payee. */
+  toOwnKey: boolean;
   /** Returns a proof of the order that is no older than this call of it, and throws if the order can't be signed. */
   see(): Promise<Look>;
   warrant: Warranting;
@@ -75,6 +77,7 @@ async function signAt(chain: Chain, { node, signal }: Visit, forced: Forced): Pr
   floor.checkFinal((await chain.anchor.check(shown, signal, verifyTip)).height);
   const records = new Records(shown.proof, shown.batch, account);
   ensure(records.order(order).state === "unknown", "the order has ended meanwhile");
+  ensure(!forced.toOwnKey || !records.controller, "the account has been handed over meanwhile");
   // Censors date the batches, so this goes by no proof. It moves in steps, so that one signature serves every retry.
   const step = orderLifeSeconds / 2n;
   const [expiry, series, number] = [(BigInt(Date.now()) / 1000n / step + 2n) * step, order / numbers, order % numbers];

@@ -14,6 +14,7 @@ export {
   KeyReused,
   MustMigrate,
   NeedsArchive,
+  NeedsTerms,
   NoFunds,
   NoGrant,
   NoOrder,

@@ -1,9 +1,10 @@
 // One node's proof of all that decides an order, and what that makes of it. The Go wallet judges alike.
 
 import * as v from "valibot";
+import { isPayees } from "./access.js";
 import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
-import { ensure, KeyReused, MustMigrate, OldOrder, Refusal } from "./errors.js";
+import { ensure, KeyReused, MustMigrate, NeedsTerms, OldOrder, Refusal } from "./errors.js";
 import type { Visit } from "./failover.js";
 import { formatKey, keyOf, kindOf, needsConversion, type OrderKey } from "./kinds.js";
 import type { Name } from "./order.js";
@@ -32,6 +33,10 @@ export interface Question {
   name: Name;
   /** The order's terms, if they are to be compared with the ledger's. */
   steps?: Steps | undefined;
+  /** Other terms that count as the order's: its transfers, and the end of its grant. */
+  captured?: Steps | undefined;
+  /** Says that it pays out to the key of the account's address, which must so be the one that signs. */
+  toOwnKey?: boolean | undefined;
   want: Firmness;
   hints?: Hints;
   /** The first and the last second in which a signing may count. */
@@ -95,15 +100,20 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
       name.key,
       "may have been run before its key migrated; `kestrel wallet migrate --rest` lists the rows that it left",
     );
-  const bar = found.state === "unpaid" ? barOf(name, records, said) : undefined;
+  const isUnproven = found.state === "paid" && !question.steps && isPayees(name.space);
+  const bar = found.state === "unpaid" ? barOf(name, records, said) : isUnproven ? new NeedsTerms(name.key) : undefined;
   return { block, records, ...found, bar };
 }
 
-function byRecord({ name, steps }: Question, records: Records): Pick<Look, "state" | "record"> {
+function byRecord({ name, steps, captured }: Question, records: Records): Pick<Look, "state" | "record"> {
   const record = records.order(orderKeyOf(name));
+  // No earlier release had spaces, so an import is only the payer's word.
+  if (record.state === "old" && name.space)
+    throw new KeyReused(name.key, "that the account's controller has closed, and not paid");
   if (record.state === "old" && !record.terms)
     throw new OldOrder(name.key, "was used before its key migrated, and may have paid; see `kestrel wallet migrate --show`");
-  if (steps && record.terms && record.terms !== termsOf(steps, name.placed)) throw new KeyReused(name.key, "with other terms");
+  const isAlike = [steps, captured].some((own) => own && termsOf(own, name.placed) === record.terms);
+  if (steps && record.terms && !isAlike) throw new KeyReused(name.key, "with other terms");
   return { state: record.state === "unknown" ? "unpaid" : record.state === "old" ? "paid" : record.state, record };
 }
 

@@ -143,7 +143,7 @@ export class Node {
     if (response.status === 200) return { response, covers };
     const { code, message, refusal: why, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
     ensure(!covers.cutOff || (code !== "not_found" && code !== "gone"), cutOff);
-    const refusal = new Refusal(code, message, covers.first, why);
+    const refusal = new Refusal(code, message, covers.first, why, covers.final);
     const until = performance.now() + Math.min(Number(retry_after_ms), longestRestMs);
     if (response.status === tooManyRequests) this.#busy.set(!!body, { until, refusal });
     throw refusal;

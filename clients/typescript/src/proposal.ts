@@ -2,6 +2,7 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as v from "valibot";
+import { controllersSpace } from "./access.js";
 import { hexOf } from "./digest.js";
 import { ensure, Lasting, messageOf } from "./errors.js";
 import { type Signer, signed } from "./key.js";
@@ -63,6 +64,17 @@ const File = v.strictObject({
 type Role = Keyholders & { name: string };
 const sponsorRole = "the sponsor";
 
+export const mayRepeatWords =
+  "the order is dated before the proposal begins to count, so it would pay again if it had paid in between; " +
+  "cancel it, and then propose the debt under a key of your own with no date";
+
+/** Reports that a wallet would put such a step there. In another space the same ID would be another order. */
+function isInItsSpace({ space, grant }: Envelope, step: Step): boolean {
+  if (grant) return space !== controllersSpace; // The ledger takes only the grant's.
+  if (step.cancels) return true;
+  return step.grant || step.control || step.ends?.length ? space === controllersSpace && !step.transfers?.length : !space;
+}
+
 export const keyholderOf = (key: Key): Keyholder => {
   if ("address" in key) return shaped(Hash, key.address, "the signer's address");
   return isPasskey(key.keyholder) ? key.keyholder.toLowerCase() : shaped(Hash, key.keyholder, "the keyholder");
@@ -79,6 +91,9 @@ export class Proposal {
   readonly #signatures = new Map<Keyholder, Signature>();
   /** A new controller is among them, though the ledger does not ask for it. An account whose new keys can't sign is lost. */
   readonly #roles: Role[];
+
+  /** @internal Says that this process has checked its since. */
+  isProvenUnpaid = false;
 
   /** @internal */
   constructor(
@@ -114,7 +129,13 @@ export class Proposal {
     );
   }
 
-  /** Has a key sign. It refuses to give a sponsor's signature that would count for more, since the sender has chosen the roles. */
+  /** Says that the ledger would not look back as far as the order's date, and that the client's checkProposal has not done so. */
+  mayRepeat(): boolean {
+    const { date, since } = this.envelope;
+    return date > 0n && since > date && !this.isProvenUnpaid && !this.steps[0]?.cancels;
+  }
+
+  /** Has a key sign. It refuses a sponsor's signature that would count for more, and a payer's if the proposal may repeat. */
   async approve(key: Key, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     const by = keyholderOf(key);
     const roles = this.#rolesOf(by);
@@ -122,6 +143,7 @@ export class Proposal {
       throw new Error(
         `one signature by ${formatKeyholder(by)} would count for ${roles.join(", and for ")}; a sponsor needs a key of its own`,
       );
+    if (roles[0] !== sponsorRole && this.mayRepeat()) throw new Lasting(mayRepeatWords);
     await this.#add(await this.#ask(key, signal));
   }
 
@@ -155,6 +177,10 @@ export class Proposal {
       `the proposal is not for the order ${quoted(file.id)} that it names`,
     );
     const proposal = new Proposal(file.id, draft, { grants: file.grants, withdrawsTo: file.withdraws_to });
+    ensure(
+      isInItsSpace(draft.envelope, proposal.steps[0] ?? {}),
+      `the proposal keeps the ID ${quoted(file.id)} where no wallet would look for it, so it could take effect twice`,
+    );
     for (const { scheme, key, signature, authenticator_data, client_data_json } of file.signatures) {
       const by = unpackKeyholder(hexOf(scheme, 1) + key);
       await proposal.#add({ by, signature, authenticatorData: authenticator_data, clientDataJSON: client_data_json });
@@ -166,6 +192,12 @@ export class Proposal {
   isWithin(keys: Key[]): boolean {
     const held = keys.map(keyholderOf);
     return this.#openRoles().every((role) => role.keys.filter((key) => held.includes(key)).length >= role.need);
+  }
+
+  /** @internal Reports whether the keys that are on this device are enough for the payer. */
+  isHeldBy(keys: Key[]): boolean {
+    const held = keys.filter((key) => "address" in key || "credential" in key).map(keyholderOf);
+    return this.#roles.slice(0, 1).every((role) => role.keys.filter((key) => held.includes(key)).length >= role.need);
   }
 
   /** @internal Asks each key that is still needed, and passes over one that fails. It returns the signed steps. */

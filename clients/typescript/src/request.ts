@@ -1,10 +1,11 @@
 // A payment request and its link: see docs/guides/checkout.md.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { formatAddress, parseCheckedAddress } from "./address.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { formatAddress, parseCheckedAddress, readAddress, withChecksum } from "./address.js";
+import { digest } from "./digest.js";
 import { ensure, messageOf } from "./errors.js";
 import { zero } from "./hashes.js";
-import { checkKey, secondOf, transfersOf } from "./order.js";
+import { checkKey, checkWhole, secondOf, transfersOf } from "./order.js";
 import { Hash, type Hex, shaped } from "./shapes.js";
 import { byTerms, paying, type Steps, type Transfer } from "./transaction.js";
 import { quoted, textOfReference, transferWords } from "./words.js";
@@ -18,6 +19,8 @@ export interface PaymentRequest {
   id: string;
   /** Up to 32 bytes of text, which each payee sees. */
   reference?: string | undefined;
+  /** It takes the place of the text, for a reference that books and searches know as a number. */
+  number?: bigint | undefined;
   /** When the payee began to ask. */
   made: Date;
   /** No wallet pays it after this. */
@@ -38,7 +41,8 @@ function referenceOf(text: string): bigint {
 /** Returns what pays a request. Its key has the payee in it, so that no link can take an ID that the payer uses otherwise. */
 export function orderOfRequest(request: PaymentRequest): { key: string; transfers: Transfer[] } {
   const { chain, id, made, expires, shares = [] } = request;
-  const reference = referenceOf(request.reference ?? "");
+  if (request.number && request.reference) throw new RangeError("a request's reference is a text or a number, and not both");
+  const reference = checkWhole("number", request.number ?? 0n, 64) || referenceOf(request.reference ?? "");
   const rows = [request, ...shares].map(({ to, amount }) => ({ to: parseCheckedAddress(to), amount, reference }));
   if (rows.some(({ amount }) => !amount)) throw new RangeError("each payee of a request needs an amount of at least 1");
   if (checkKey(id, "a request's ID") !== id || bytesOf(id).length > mostIDBytes)
@@ -68,13 +72,23 @@ export function describeRequest(request: PaymentRequest): string {
 /** Writes a request's link, which is also the text of its QR code. It throws for one that no wallet would pay. */
 export function linkOf(request: PaymentRequest): string {
   termsOfRequest(request);
-  const { to, amount, chain, id, made, expires, reference, shares = [] } = request;
-  const fields = new URLSearchParams({ amount: `${amount}`, chain, id, made: `${secondOf(made)}` });
+  const { to, amount, id, made, expires, reference, number, shares = [] } = request;
+  const fields = new URLSearchParams({ amount: `${amount}`, id, made: `${secondOf(made)}` });
   if (reference) fields.set("reference", reference);
+  if (number) fields.set("number", `${number}`);
   if (expires) fields.set("expires", `${secondOf(expires)}`);
   for (const share of shares) fields.append("share", `${formatAddress(share.to)}.${share.amount}`);
   fields.sort();
-  return `${scheme}${formatAddress(to)}?${fields}`;
+  return `${scheme}${formatAddress(to)}?${fields}&chain=${checkedChain(request)}`;
+}
+
+/** Writes the chain's ID with a checksum of all the terms in the case of its letters, which an earlier wallet passes over. */
+function checkedChain(request: PaymentRequest): string {
+  const { id, reference = "", number = 0n, made, expires, shares = [] } = request;
+  const [chain, rows] = [shaped(Hash, request.chain), [request, ...shares]];
+  const hashes = [chain, digest(id), digest(reference), ...rows.map(({ to }) => readAddress(to))];
+  const numbers = [secondOf(made), secondOf(expires), number, ...rows.map(({ amount }) => amount)];
+  return withChecksum(chain, hexToBytes(digest("kestrel/request/v1", hashes, numbers)));
 }
 
 function cut(text: string, mark: string): [string, string] {
@@ -100,13 +114,16 @@ function fieldsIn(query: string) {
   return { fields: Object.fromEntries(fields), shares };
 }
 
-/** Reads a link. It refuses a field that it does not know, since that may be a term of the payment. */
-export function parseRequest(link: string): PaymentRequest {
+/**
+ * Reads a link. It refuses one that fails its checksum, and a field that it does not know, since that may be a term of the payment.
+ * With asRead it also takes an earlier release's, which has no checksum. That is for a link that a program has stored.
+ */
+export function parseRequest(link: string, { asRead = false } = {}): PaymentRequest {
   const [head, query] = cut(link.trim(), "?");
   try {
     ensure(head.toLowerCase().startsWith(scheme), `it does not begin with ${scheme}`);
     const { fields, shares } = fieldsIn(query);
-    const { amount, chain, id = "", made, expires, reference, ...unknown } = fields;
+    const { amount, chain, id = "", made, expires, reference, number, ...unknown } = fields;
     ensure(!Object.keys(unknown).length, `this release does not know its field ${Object.keys(unknown).map(quoted)}`);
     const dateIn = (digits: string | undefined, what: string) => new Date(1000 * Number(wholeIn(digits, what)));
     const request = {
@@ -115,11 +132,15 @@ export function parseRequest(link: string): PaymentRequest {
       amount: wholeIn(amount, "amount"),
       id,
       reference,
+      number: number === undefined ? undefined : wholeIn(number, "number"),
       made: dateIn(made, "made"),
       expires: expires === undefined ? undefined : dateIn(expires, "expires"),
       shares: shares.map((share) => cut(share, ".")).map(([to, digits]) => ({ to, amount: wholeIn(digits, "share") })),
     };
     termsOfRequest(request);
+    if (chain === checkedChain(request)) return request;
+    ensure(chain === request.chain, "it fails its checksum, so it has been damaged");
+    ensure(asRead, "it has no checksum in the capital letters of its chain, so damage to it would go unnoticed");
     return request;
   } catch (cause) {
     throw new TypeError(`the link is no sound payment request: ${messageOf(cause)}`, { cause });

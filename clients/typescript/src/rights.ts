@@ -13,6 +13,9 @@ import { describeGranted, type Hints, nameOfGrant, quoted, secondText } from "./
 export const noGrant = (account: Hex, key: OrderKey, hints: Hints): NoGrant =>
   new NoGrant(`${formatAddress(account)} has no grant ${nameOfGrant(account, key, hints)}; it has been ended, or was never made`);
 
+export const needsTo = (): RangeError =>
+  new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
+
 /** Reports that all the grants which an order is to end were made, and are gone. */
 export const haveEnded = ({ ends = [] }: Steps, records: Records): boolean =>
   ends.every((key) => !records.grant(key) && records.order(key).state === "paid");
@@ -36,6 +39,8 @@ export function lackOfRights(question: Question, steps: Steps, { state, records,
   if (missing) return noGrant(name.payer, missing, hints);
   const unfit = checkGrant(records, name.grant, name.space) ?? (sponsor && checkGrant(sponsor.records, name.sponsor?.grant));
   if (unfit) return unfit;
+  // On every proof, since the first may be from before a handover.
+  if (question.toOwnKey && (name.grant || records.controller)) return needsTo();
   if (records.second > closes) return new Expired(`it has expired at ${secondText(closes)}, and ${quoted(name.key)} is not paid`);
   // A node that holds the loser of a race would only say that it waits.
   if (name.grant && state === "unpaid" && steps.total > (records.grant(name.grant, since)?.left ?? 0n))

@@ -1,4 +1,4 @@
-import { type Access, authorityOf, controllersSpace } from "./access.js";
+import { type Access, authorityOf, controllersSpace, isPayees } from "./access.js";
 import { exitOf, isExit, parseCheckedAddress, readAddress } from "./address.js";
 import { type Amendment, stepsOfAmendment } from "./amendment.js";
 import { type CallOptions, type Client, signalOf } from "./client.js";
@@ -105,13 +105,16 @@ export class Wallet {
     if (order.placed) throw new RangeError("a forced withdrawal has no date");
     const maxFee = checkWhole("maxFee", options.maxFee ?? maxUint64, 64);
     const { question, to, check } = this.#askToWithdraw(order, signal);
-    const see = () => this.#errand(question, signal).see();
-    const seen = await see();
-    if (seen.state === "unpaid") await check(seen);
+    const see = () => this.#errand(question, signal).see(question);
+    if ((await see()).state === "unpaid") await check();
     const terms = { account: this.address, to, amount, reference: checkWhole("reference", reference, 64), maxFee };
     return resultOf(
       name,
-      await force(this.client.chain, { ...terms, key: name.key, order: orderKeyOf(name), see, warrant }, signal),
+      await force(
+        this.client.chain,
+        { ...terms, toOwnKey: question.toOwnKey, key: name.key, order: orderKeyOf(name), see, warrant },
+        signal,
+      ),
     );
   }
 
@@ -172,18 +175,17 @@ export class Wallet {
   }
 
   /** Ends an order for every device, for one fee. Check the state, which is paid if the cancel came too late. */
-  async cancel(order: OrderName | string, options: PayOptions = {}): Promise<OrderOutcome> {
+  async cancel(order: Order | OrderName | string, options: PayOptions = {}): Promise<OrderOutcome> {
     const name = this.#nameOf(order);
-    return outcomeOf(name, await this.#cancel(name, options));
+    return outcomeOf(name, await this.#cancel(name, options, isPayees(this.#right.space) ? this.#termsOf(order) : {}));
   }
 
-  /** Returns how an order stands, and signs nothing. It compares the terms if the order has some. */
+  /** Returns how an order stands, and signs nothing. It compares the terms if the order has some, and a payee's must. */
   async outcome(order: Order | OrderName | string, options: CallOptions = {}): Promise<OrderOutcome> {
-    const hasTerms = typeof order === "object" && ("to" in order || "transfers" in order);
-    const [name, steps] = [this.#nameOf(order), hasTerms ? paying(termsOfOrder(order).transfers.sort(byTerms)) : undefined];
+    const [name, terms] = [this.#nameOf(order), this.#termsOf(order)];
     // A name alone may be a payroll's.
-    if (!steps && !name.made && typeof order === "object") name.spellings = spellingsOf(order.key);
-    return outcomeOf(name, { ...(await this.#errand({ name, steps }, signalOf(options)).see()), earlier: true });
+    if (!terms.steps && !name.made && typeof order === "object") name.spellings = spellingsOf(order.key);
+    return outcomeOf(name, { ...(await this.#errand({ name, ...terms }, signalOf(options)).see()), earlier: true });
   }
 
   /** Returns an order for its key to sign elsewhere, and for the client's submit. There is no draft once the order has ended. */
@@ -265,14 +267,12 @@ export class Wallet {
     const { to: typed = this.address } = order;
     const to = readAddress(typed);
     const { question } = this.#ask({ ...order, to: exitOf(to) }, "final", signal);
-    const check = async ({ records }: Look) => {
-      if (order.to === undefined && (this.#right.grant || records.controller))
-        throw new RangeError("the key of this account's address does not sign for it here, so the withdrawal needs its to");
+    const check = async () => {
       await this.#checkPayees([{ to: typed }], signal);
       const { on, max_outflow } = await this.client.escrow({ signal });
       if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
     };
-    return { question, to, check };
+    return { question: { ...question, toOwnKey: order.to === undefined }, to, check };
   }
 
   #warranting(signal: AbortSignal): Warranting {
@@ -298,8 +298,19 @@ export class Wallet {
     return name;
   }
 
-  #cancel(name: Name, options: PayOptions): Promise<Ending> {
-    return this.#errand({ name }, signalOf(options), options.at).run({ ...options, keys: this.#keys, steps: cancelling() });
+  /** Returns those of an order that is only looked up, whether it was pulled or captured. */
+  #termsOf(order: Order | OrderName | string): Terms {
+    if (typeof order !== "object" || !("to" in order || "transfers" in order)) return {};
+    const [{ grant }, transfers] = [this.#right, termsOfOrder(order).transfers.sort(byTerms)];
+    return { steps: paying(transfers), captured: grant ? doing({ transfers, ends: [grant] }) : undefined };
+  }
+
+  #cancel(name: Name, options: PayOptions, terms: Terms = {}): Promise<Ending> {
+    return this.#errand({ name, ...terms }, signalOf(options), options.at).run({
+      ...options,
+      keys: this.#keys,
+      steps: cancelling(),
+    });
   }
 
   async #checkPayees(rows: Pick<Row, "to">[], signal: AbortSignal): Promise<void> {
@@ -323,15 +334,17 @@ export class Wallet {
     return new Sheet({ ...this.#right, ...nameOfPayroll(this.address, payroll) }, payroll.rows);
   }
 
-  #errand({ name, steps, want = "final", closes, hints }: Asked, signal: AbortSignal, at?: Date): Errand {
+  #errand({ name, want = "final", hints, ...asked }: Asked, signal: AbortSignal, at?: Date): Errand {
     if (at && name.date) throw new RangeError("only an order with your own key and no date can be signed for a later time");
     const grants = [...this.#grantNames, ...(hints?.grants ?? [])];
-    const question = { name: { ...this.#right, ...name }, steps, want, closes, opens: secondOf(at, "at") };
+    const question = { ...asked, name: { ...this.#right, ...name }, want, opens: secondOf(at, "at") };
     return new Errand(this.client.chain, { ...question, hints: { ...hints, ...(grants.length && { grants }) } }, signal);
   }
 }
 
 type Withdrawal = OrderName & Omit<Row, "to"> & { to?: string };
+
+type Terms = Pick<Question, "steps" | "captured">;
 
 type Asked = Omit<Question, "want"> & { want?: Firmness };
 

@@ -1,15 +1,15 @@
 // What an approver reads. The Go wallet has the same words.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { controllersSpace, grantKey, grantName } from "./access.js";
+import { controllersSpace, grantKey, grantName, isPayees } from "./access.js";
 import { exitOf, formatAddress, isExit } from "./address.js";
 import { hexOf } from "./digest.js";
 import type { Grant, Granted } from "./grant.js";
-import { formatKeyholder, type Keyholders } from "./keyholders.js";
+import { formatKeyholder, type Keyholders, oneKey } from "./keyholders.js";
 import type { OrderKey } from "./kinds.js";
 import { checkKey } from "./order.js";
 import { type Hex, maxUint64 } from "./shapes.js";
-import type { Draft, Step, Transfer } from "./transaction.js";
+import type { Authority, Draft, Envelope, Step, Transfer } from "./transaction.js";
 import { never } from "./trie.js";
 
 /** Hints are what an order's bytes have only as hashes. Each is shown only if it leads to its hash. */
@@ -81,7 +81,11 @@ export function nameOfGrant(account: Hex, key: OrderKey, { grants = [] }: Hints)
   return name ? quoted(checkKey(name)) : grantName(key);
 }
 
-function stepWords(account: Hex, { transfers = [], cancels, grant, ends = [], control }: Step, hints: Hints) {
+function stepWords(
+  { payer: account, space }: Envelope,
+  { transfers = [], cancels, grant, ends = [], control }: Step,
+  hints: Hints,
+) {
   const { withdrawsTo } = hints;
   return [
     ...transfers.map((transfer) =>
@@ -89,26 +93,35 @@ function stepWords(account: Hex, { transfers = [], cancels, grant, ends = [], co
         ? `Withdraw ${amountText(transfer.amount)} from the chain, for the anchor to pay out to ${formatAddress(withdrawsTo)}.`
         : `Pay ${transferWords(transfer)}`,
     ),
-    cancels && "Cancel this order, so that it never takes effect.",
+    cancels &&
+      (space === controllersSpace
+        ? "Cancel the change of grants or of the controller that has this ID. THIS STOPS NO PAYMENT."
+        : "Cancel this order, so that it never takes effect."),
     grant && `Make a grant: ${describeGrant(grant)}.`,
     ...ends.map((key) => `End the grant ${nameOfGrant(account, key, hints)}.`),
     control && `HAND THE WHOLE ACCOUNT OVER to ${describeKeyholders(control)}. Its grants stay, unless this ends them.`,
   ].map((line) => line && `  ${line}`);
 }
 
+const signerWords = ({ account, grant, keyholders = oneKey(account) }: Authority, hints: Hints) =>
+  `${grant ? `under the grant ${nameOfGrant(account, grant, hints)}, ` : ""}by ${describeKeyholders(keyholders)}`;
+
 export function wordsOf(id: string, { envelope: e, steps }: Draft, read: Step[], hints: Hints): string {
   const fee = e.maxFee === maxUint64 ? "whatever the chain charges" : `at most ${amountText(e.maxFee)}`;
   const feePayer = e.sponsor ? `The sponsor ${formatAddress(e.sponsor.account)}` : "The account";
-  const payee = e.space !== controllersSpace && e.space;
   const lines = [
     `The order ${quoted(id)} of the account ${formatAddress(e.payer)}:`,
-    ...read.flatMap((step) => stepWords(e.payer, step, hints)),
+    ...read.flatMap((step) => stepWords(e, step, hints)),
     steps.total && `It pays ${amountText(steps.total)} in all.`,
-    e.grant && `It is signed under the grant ${nameOfGrant(e.payer, e.grant, hints)}.`,
+    `It is signed ${signerWords({ ...e, account: e.payer }, hints)}.`,
+    e.placed && `It is a payroll of ${secondText(e.placed)}.`,
+    e.cutover &&
+      `It is for the account ${e.cutover === never ? "before its migration" : `since its migration at ${secondText(e.cutover)}`}.`,
     e.date && `It is dated ${secondText(e.date)}, and another date would be another order.`,
-    payee && `Its ID is one of the payee ${formatAddress(payee)}, and not the account's own.`,
+    isPayees(e.space) && `Its ID is one of the payee ${formatAddress(e.space)}, and not the account's own.`,
+    e.sponsor && `Its sponsor signs ${signerWords(e.sponsor, hints)}.`,
     `${feePayer} pays the fee, which is ${fee}${read.length > 1 ? ` for each of ${read.length} steps` : ""}.`,
-    `It counts from ${secondText(e.since)} until ${secondText(e.expiry)}, on the chain ${e.chain.slice(0, 12)}.`,
+    `It counts from ${secondText(e.since)} until ${secondText(e.expiry)}, on the chain ${e.chain}.`,
   ];
   return `${lines.filter(Boolean).join("\n")}\n`;
 }

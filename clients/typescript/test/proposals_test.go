@@ -59,23 +59,31 @@ func TestProposalsReadAndSignAsInGo(t *testing.T) {
 			"proposal": 1, "id": id, "envelope": hex.EncodeToString(envelope), "steps": inHex, "grants": []string{"other", " hot"}, "withdraws_to": key(4),
 		}))
 	}
-	asItIs := func(*tx.Envelope) {}
+	asItIs, amending := func(*tx.Envelope) {}, func(e *tx.Envelope) { e.Space = tx.ControllersSpace }
 	add("rent \u202e\U000e0041", asItIs, pay)
 	add("payroll", func(e *tx.Envelope) { e.Placed, e.Cutover, e.MaxFee = 5, 6, 7000 }, pay, pay, pay)
 	add("pull", func(e *tx.Envelope) { e.Payer.Grant, e.Space, e.Sponsor, e.Date = hot, key(2), sponsor, 1.7e9 }, pay)
 	add("own", func(e *tx.Envelope) { e.Payer = tx.Authority{Account: key(0)} }, tx.Step{Cancel: true})
 	add("two roles", func(e *tx.Envelope) { e.Sponsor = &tx.Authority{Account: key(0)} }, pay)
-	add("handover", func(e *tx.Envelope) { e.Space = tx.ControllersSpace },
+	add("no grant", amending, tx.Step{Cancel: true})
+	add("again", func(e *tx.Envelope) { e.Date = 1.7e9 }, pay)
+	add("unmigrated", func(e *tx.Envelope) { e.Cutover = tx.Never }, pay)
+	add("handover", amending,
 		tx.Step{Ends: []tx.End{{Grant: chain.OrderKey{Number: 1}}, {Grant: hot}}, Control: &tx.Control{Keyholders: tx.OneKey(key(2))}})
 	for _, period := range []uint64{0, 3600, 5430, 7200, 86400, 30 * 86400} {
-		add("endless", asItIs, granting(tx.Never, period, chain.Key{}))
-		add("ending", asItIs, granting(1.9e9, period, key(2)))
+		add("endless", amending, granting(tx.Never, period, chain.Key{}))
+		add("ending", amending, granting(1.9e9, period, key(2)))
 	}
 	sound := must.Get(client.ReadProposal([]byte(files[0])))
 	must.Pass(t, sound.Approve(t.Context(), client.Held(devnettest.Wallet(1))))
 	signature, _ := sound.Signature(tx.OneKey(key(1)).Keys[0])
 	signed, taken := text(sound), len(files)+1
 	files = append(files, signed)
+	add("strayed", amending, pay)
+	add("strayed", func(e *tx.Envelope) { e.Space = key(2) }, pay)
+	add("strayed", asItIs, granting(1.9e9, 0, key(2)))
+	add("strayed", func(e *tx.Envelope) { e.Payer.Grant, e.Space = hot, tx.ControllersSpace }, pay)
+	add("auto-1700000000-aaaaaaaaaaaaaaaa", func(e *tx.Envelope) { e.Date, e.Made = 1.7e9+1, true }, pay)
 	for _, slip := range [][2]string{
 		{`"proposal":1`, `"proposal":2`}, {`"id":"rent`, `"id":"lent`}, {`"id":`, `"note":"","id":`}, {`"scheme":1`, `"scheme":2`},
 		{key(2).String(), key(3).String()}, {`"key":"` + key(1).String(), `"key":"` + key(0).String()}, {`","steps"`, `00","steps"`}, {`"],"signatures"`, `00"],"signatures"`},
@@ -93,7 +101,7 @@ func TestProposalsReadAndSignAsInGo(t *testing.T) {
 		if refused := said[i] == "refused"; refused != (err != nil) || refused != (i >= taken) {
 			t.Errorf("proposal %d: Go says %v, and TypeScript %.200s", i, err, said[i])
 		} else if !refused {
-			_ = p.Approve(t.Context(), client.Held(devnettest.Wallet(0))) // both refuse the sponsor with two roles
+			_ = p.Approve(t.Context(), client.Held(devnettest.Wallet(0))) // both refuse the sponsor with two roles, and what may repeat
 			var got [2]string
 			must.Pass(t, json.Unmarshal([]byte(said[i]), &got))
 			if want := p.Words() + strings.Join(p.Lacks(), "\n"); got[0] != want {
@@ -109,19 +117,20 @@ func TestProposalsReadAndSignAsInGo(t *testing.T) {
 func TestLinksReadAsInGo(t *testing.T) {
 	t.Parallel()
 	request := client.Request{
-		Chain: chain.Hash{7}, To: devnettest.Wallet(0).Public(), Amount: 1900, ID: "id", Reference: "ref", Made: time.Unix(1.8e9, 0), Expires: time.Unix(1.9e9, 0),
+		Chain: tx.HashID("a chain"), To: devnettest.Wallet(0).Public(), Amount: 1900, ID: "id", Reference: "ref", Made: time.Unix(1.8e9, 0), Expires: time.Unix(1.9e9, 0),
 		Shares: []client.Share{{To: devnettest.Wallet(1).Public(), Amount: 100}, {To: devnettest.Wallet(2).Public(), Amount: 5}},
 	}
-	link := must.Get(request.Link())
-	links := []string{link, " " + link + "\n", link + "&", link + "&tip=1", link + "&__proto__=1", link + "&id=id", link + "&share=", link + ";a", "", "kestrel:"}
+	checked := must.Get(request.Link())
+	link := checked[:len(checked)-64] + request.Chain.String()
+	links := []string{checked, checked + ".", checked + "#", checked[:len(checked)-1], strings.Replace(checked, ".100", ".10", 1), link, " " + link + "\n", link + "&", link + "&tip=1", link + "&__proto__=1", link + "&id=id", link + "&share=", link + ";a", "", "kestrel:"}
 	for old, others := range map[string][]string{
 		"kestrel:":            {"KESTREL:", "kestrel://", "bitcoin:"},
 		addressOf(0):          {strings.ToLower(addressOf(0)), strings.ToUpper(addressOf(0)), "0x" + addressOf(0), addressOf(0)[1:], chain.ExitOf(request.To).String()},
 		addressOf(1) + ".100": {strings.ToLower(addressOf(1)) + ".100", addressOf(1), addressOf(1) + ".0", addressOf(1) + ".1.5", addressOf(0) + ".1900"},
 		"amount=1900":         {"", "amount=", "amount=0", "amount=019", "amount=-1", "amount=%2B1", "amount=1e3", "amount=0x10", "amount=18446744073709551615", "amount=18446744073709551616"},
-		"chain=07":            {"chain=00", "chain=7", "chain=AB"},
+		"chain=":              {"chain=0", "chain=0x"},
 		"id=id":               {"", "id=a+b%26%3D%2B*~'", "id=a=b?c#d", "id=%C3%A9", "id=e%CC%81", "id=+a", "id=%ff", "id=%zz", "id=a%00b", "id=" + strings.Repeat("a", 100), "id=" + strings.Repeat("a", 101)},
-		"reference=ref":       {"", "reference=", "reference=+%E2%82%AC+", "reference=a%00", "reference=%E2%80%AE", "reference=%EF%BB%BFa", "reference=" + strings.Repeat("a", 32), "reference=" + strings.Repeat("a", 33)},
+		"reference=ref":       {"", "number=1001", "number=0", "number=x", "number=18446744073709551616", "number=1&reference=ref", "reference=", "reference=+%E2%82%AC+", "reference=a%00", "reference=%E2%80%AE", "reference=%EF%BB%BFa", "reference=" + strings.Repeat("a", 32), "reference=" + strings.Repeat("a", 33)},
 		"made=1800000000":     {"", "made=0", "made=1", "made=1900000000", "made=1900000001"},
 		"expires=1900000000":  {"", "expires=", "expires=0", "expires=4294967295", "expires=4294967296"},
 	} {
@@ -129,9 +138,13 @@ func TestLinksReadAsInGo(t *testing.T) {
 			links = append(links, strings.Replace(link, old, other, 1))
 		}
 	}
-	said := eachInNode(t, `(link) => (r => JSON.stringify([kestrel.orderOfRequest(r).key + kestrel.describeRequest(r), kestrel.linkOf(r)]))(kestrel.parseRequest(link))`, links)
+	said := eachInNode(t, `(link) => (r => JSON.stringify([kestrel.orderOfRequest(r).key + kestrel.describeRequest(r), kestrel.linkOf(r)]))(kestrel.parseRequest(link, {asRead: true}))`, links)
+	strictly := eachInNode(t, `(link) => kestrel.parseRequest(link).id`, links)
 	for i, link := range links {
-		r, err := client.ParseRequest(link)
+		if _, err := client.ParseRequest(link); (err == nil) != (i == 0) || (strictly[i] != "refused") != (i == 0) {
+			t.Errorf("%s\nGo says %v of its checksum, and TypeScript %s", link, err, strictly[i])
+		}
+		r, err := client.ParseRequestAsRead(link)
 		if refused := said[i] == "refused"; refused != (err != nil) {
 			t.Errorf("%s\nGo says %v, and TypeScript %s", link, err, said[i])
 		} else if !refused {

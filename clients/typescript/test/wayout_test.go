@@ -119,6 +119,13 @@ func TestAClosedChainPaysEachAccountOnce(t *testing.T) {
 		j.tab.want(`client.claim(wallet.address).then((c) => c.paid)`, paid)
 	}
 	j.wantError(`new Wallet(client, signerOf(newSeed())).claimAccount(backupAddress)`, "Refusal", "not_found")
+	j.get(`window.unpatched = window.fetch, window.fetch = (...call) => unpatched(...call).then((answer) => {
+		const headers = new Headers(answer.headers), covers = headers.get("Kestrel-Covers");
+		if (covers) headers.set("Kestrel-Covers", covers.replace(/final=\d+/, "final=1"));
+		return new Response(answer.body, {status: answer.status, headers});
+	})`)
+	j.wantError(`new Wallet(client, signerOf(newSeed())).claimAccount(backupAddress, {signal: AbortSignal.timeout(5000)})`, "GaveUp", "")
+	j.get(`window.fetch = unpatched`)
 	j.wantError(`new Wallet(client, first).claimAccount(firstAddress)`, "Error", "0 of them have signed")
 
 	for node := range net.URLs {

@@ -22,6 +22,12 @@ func (pr *prover) getWorth(c *call) error {
 		return err
 	}
 	return c.answer(func() (any, error) {
+		if last := pr.Store.ClosedAt(); last != nil {
+			if _, _, final := pr.Store.Final(address); final != last.Tip {
+				return nil, api.Refuse(api.CodeNotReady, "this node lacks the ledger of block %d, at which the chain closed; try another node", last.Height)
+			}
+			c.seen.FinalHeight = max(c.seen.FinalHeight, last.Height) // any blocks that it lacks have no batch
+		}
 		switch worth, err := pr.Store.ProveWorth(address, trie.MaxProofBytes); {
 		case errors.Is(err, store.ErrNotFound):
 			return nil, errNoAccount(address)

@@ -9,10 +9,16 @@ import (
 )
 
 // Closed reports that the anchor's log has closed the chain.
-func (b *Store) Closed() bool {
+func (b *Store) Closed() bool { return b.ClosedAt() != nil }
+
+// ClosedAt returns the block at which it has, or nil.
+func (b *Store) ClosedAt() *chain.Header {
 	b.rules.mu.RLock()
 	defer b.rules.mu.RUnlock()
-	return b.rules.escrow.Closing != nil
+	if b.rules.escrow.Closing == nil {
+		return nil
+	}
+	return &b.rules.escrow.Closing.Block
 }
 
 // ProveWorth proves all that an account has in the final state, with records of up to room bytes. Its errors are those of ProveRecords.

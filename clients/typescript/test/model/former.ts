@@ -81,7 +81,7 @@ export const former: Stories = {
     await fails(s.wallet.pay(s.dated(1)), /^MustMigrate/);
     await fails(s.wallet.pay({ key: s.wallet.newId(), to, amount: 1n }), /^MustMigrate/);
     await s.enter(s.plainly(order(0, { reference: 1n }), "conversion"));
-    s.time.sleep(10_000); // A made ID is dated a little early.
+    await s.time.pass(10_000); // A made ID is dated a little early.
     await s.wallet.pay({ key: s.wallet.newId(), to, amount: 2n });
     await fails(s.wallet.pay(s.dated(1)), /^OldOrder/);
     await fails(s.wallet.cancel(s.dated(1)), /^OldOrder/);
