@@ -115,7 +115,7 @@ func TestATestWalletIsCalledPublicAndGetsNoRealMoney(t *testing.T) {
 			t.Errorf("%s says %q: %v", line, said, err)
 		}
 	}
-	s.says("testnet --out net")
+	s.says("testnet --dir net --hosts a.example --wallets 2")
 	s.write("genesis.toml", strings.Replace(string(must.Get(os.ReadFile(filepath.Join(s.dir, "net/node0/genesis.toml")))), "kestrel-devnet", "Shop", 1))
 	address, where := keys.FormatAddress(devnettest.Wallet(0).Public()), " --genesis genesis.toml --anchor http://127.0.0.1:99999 --node http://127.0.0.1:99999"
 	for _, line := range []string{"deposit " + address + " 5 --id wire --token t", "wallet pay " + address + " 5", "wallet request 5"} {
