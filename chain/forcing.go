@@ -15,6 +15,8 @@ type Forcing struct {
 	// Fork was the required one when the anchor logged it. Yields says that orphans could still be owed then.
 	Fork   Fork `json:"fork"`
 	Yields bool `json:"yields,omitempty"`
+	// HeedsStamp says that it fails while a dated order has its ID, as a transaction would.
+	HeedsStamp bool `json:"heeds_stamp,omitempty"`
 }
 
 // forcingBytes is a Forcing in the place of an entry's signature.
@@ -24,13 +26,14 @@ type forcingBytes struct {
 	MaxFee     uint64
 	Fork       Fork
 	Yields     bool
+	HeedsStamp bool
 }
 
 // staleAt is the byte of that signature in which a batch says that a reset has come since.
 const staleAt = len(Signature{}) - 1
 
 func (f Forcing) signature() (s Signature) {
-	_, _ = binary.Encode(s[:staleAt], binary.BigEndian, forcingBytes{f.Controller, f.Order, f.MaxFee, f.Fork, f.Yields}) // it fits
+	_, _ = binary.Encode(s[:staleAt], binary.BigEndian, forcingBytes{f.Controller, f.Order, f.MaxFee, f.Fork, f.Yields, f.HeedsStamp}) // it fits
 	return s
 }
 
@@ -45,7 +48,7 @@ func (f Forcing) check() error {
 func (p *Payment) Forcing() Forcing {
 	var b forcingBytes
 	_, _ = binary.Decode(p.Signature[:], binary.BigEndian, &b) // any bytes will do
-	return Forcing{p.From, b.Controller, b.Order, b.MaxFee, b.Fork, b.Yields}
+	return Forcing{p.From, b.Controller, b.Order, b.MaxFee, b.Fork, b.Yields, b.HeedsStamp}
 }
 
 // IsStale reports that a forced withdrawal's batch was made after a later reset, so that it must fail.

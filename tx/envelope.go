@@ -63,6 +63,12 @@ func HashID(id string) chain.Hash { return sha256.Sum256([]byte(id)) }
 // Lasting reports that the ledger keeps the order's record for ever, and not in its table.
 func (e *Envelope) Lasting() bool { return e.Date == 0 }
 
+// SplitsPull reports that a grant's payee has cut an order into steps. The first would move the payer's money
+// into a hold that outlives the grant, so from protocol 9 on no fresh batch has one.
+func (e *Envelope) SplitsPull() bool {
+	return e.Steps > 1 && e.Payer.HasGrant() && e.Space != chain.Key{}
+}
+
 // Key returns the order's. A plain order with the same payer, ID and date has the same.
 func (e *Envelope) Key() chain.OrderKey { return e.keyOn(e.Date) }
 

@@ -66,7 +66,7 @@ func (a *audit) checkMovements() {
 // move replays a batch of movements.
 func (a *audit) move(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
 	for _, entry := range batch.Payments {
-		if err := state.Move(state.Rules(&a.Genesis), entry, a.movements); err != nil {
+		if err := state.Move(state.Rules(&a.Genesis), entry, a.movements, a.batchTimes[batch.ID]/1000); err != nil {
 			a.violate(Escrow, "batch %v holds entry %v, but %v", batch.ID, entry.ID, err)
 		}
 	}

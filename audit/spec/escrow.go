@@ -116,7 +116,7 @@ func (s Supply) root() Hash {
 }
 
 // Move executes one entry of a batch that Moves, given all the log's movements.
-func (l *Ledger) Move(rules Rules, entry Result, logged []Movement) (err error) {
+func (l *Ledger) Move(rules Rules, entry Result, logged []Movement, second uint64) (err error) {
 	number := l.Supply.Movements
 	forced := entry.IsForced()
 	stale := forced && entry.Signature[staleByte] == 1
@@ -136,7 +136,7 @@ func (l *Ledger) Move(rules Rules, entry Result, logged []Movement) (err error) 
 		exit.Balance -= entry.Amount
 		l.Accounts[entry.From] = exit
 	case Forced:
-		if err := l.force(rules, entry, logged[number], stale); err != nil {
+		if err := l.force(rules, entry, logged[number], stale, second); err != nil {
 			return err
 		}
 	}

@@ -16,10 +16,10 @@ func TestAForcedWithdrawalIsItsOrder(t *testing.T) {
 		if number == 1 {
 			entry.Signature[staleByte] = 1
 		}
-		if l.Clone().Move(rules, entry, logged) == nil {
+		if l.Clone().Move(rules, entry, logged, 0) == nil {
 			t.Errorf("movement %d may have the wrong result", number)
 		}
-		if entry.Paid = pays; l.Move(rules, entry, logged) != nil {
+		if entry.Paid = pays; l.Move(rules, entry, logged, 0) != nil {
 			t.Errorf("movement %d may not have the right result", number)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // force keeps no note, since its caller has the ID.
 func (c *walletWithdrawCommand) force(ctx context.Context, toOwnKey bool) error {
 	if c.ID == nil || c.Placed != nil {
-		return errors.New("--force needs an --id of your own and no --placed, so that it and an ordinary withdrawal under that ID pay once")
+		return errors.New("--force needs an --id of your own and no --placed; from protocol 9 on, it and an ordinary withdrawal under that ID pay once, even if that had a date")
 	}
 	if c.Grant != "" || c.Sponsor != nil || c.Unsigned != "" {
 		return errors.New("--force is signed here by the account's controller, so it takes no --grant, --sponsor or --unsigned")

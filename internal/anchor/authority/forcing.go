@@ -55,7 +55,7 @@ func (t *teller) force(f *force) (api.Claimed, error) {
 		return api.Claimed{}, errBacklog
 	}
 	m, number := f.Movement, t.supply.Movements
-	m.Forcing.Fork, m.Forcing.Yields = t.log.Fork(), mayOwe(t.log, t.now)
+	m.Forcing.Fork, m.Forcing.Yields, m.Forcing.HeedsStamp = t.log.Fork(), mayOwe(t.log, t.now), t.log.Allows(release.HeededStamps)
 	t.unsettledClaims++
 	return api.Claimed{To: f.To, Movement: number}, t.move(m)
 }

@@ -62,6 +62,10 @@ const (
 	Horizons Protocol = 9
 	// ReturningHolders resume a replay's pause, and the ledger keeps a fork's arrears for as long as they are open.
 	ReturningHolders Protocol = 9
+	// HeededStamps let a forced withdrawal say that it fails if its ID has been used with a date.
+	HeededStamps Protocol = 9
+	// WholePulls keep a payee's order of several steps out of fresh batches.
+	WholePulls Protocol = 9
 
 	newest Protocol = 9
 )

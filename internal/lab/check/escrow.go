@@ -130,7 +130,7 @@ func (m *model) force(entry *api.Entry) (fee uint64) {
 	if entry.Opened {
 		result = chain.PaidOpening
 	}
-	fee, err := m.Force(world{model: m}, m.rules, p, result, true)
+	fee, err := m.Force(world{model: m}, m.rules, p, result, entry.Time.Seconds(), true)
 	if err != nil {
 		m.add(Escrow, "the forced withdrawal that is movement %d is wrong: %v", m.books.made, err)
 	} else if entry.Paid {

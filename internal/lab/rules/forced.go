@@ -9,7 +9,7 @@ import (
 
 // Force follows the entry of a forced withdrawal, and returns the fee that the caller must credit. It fails if the result is wrong.
 // mayYield says that a reset's payments may be owed, which a judge can't always tell.
-func (l *Transactions) Force(w World, r chain.LedgerRules, entry *chain.Payment, result chain.Result, mayYield bool) (fee uint64, _ error) {
+func (l *Transactions) Force(w World, r chain.LedgerRules, entry *chain.Payment, result chain.Result, second uint64, mayYield bool) (fee uint64, _ error) {
 	f, controller := entry.Forcing(), entry.From
 	if holders := l.controllers[entry.From]; holders.Need > 0 {
 		controller = holders.Address()
@@ -17,6 +17,7 @@ func (l *Transactions) Force(w World, r chain.LedgerRules, entry *chain.Payment,
 	account, exists := w.Find(entry.From)
 	fee, ifPaid := Fee(r, false)
 	_, ended := l.Orders[IDOf(entry.From, f.Order)]
+	ended = ended || f.HeedsStamp && w.Stamped(IDOf(entry.From, f.Order), second)
 	pays := exists && !ended && !entry.IsStale() && controller == f.Controller && fee <= f.MaxFee && account.Balance >= fee && account.Balance-fee >= entry.Amount
 	switch {
 	case result == chain.Failed && (!pays || (f.Yields && mayYield)):

@@ -102,7 +102,7 @@ func (m *model) force(state *batchState, index int) {
 		mayOwe = mayOwe || b.replay != nil
 	}
 	state.lasting = state.lasting.Clone()
-	fee, err := state.lasting.Force(ledger, state.charged, &entry, result, mayOwe)
+	fee, err := state.lasting.Force(ledger, state.charged, &entry, result, state.header.Time.Seconds(), mayOwe)
 	if err != nil || (result != chain.Failed && len(state.pauses) > 0 && entry.Forcing().Yields) {
 		m.w.fail(checkForced, "entry %d of batch %d has the result %d: %v", index, state.header.Seq, result, err)
 	}

@@ -231,6 +231,10 @@ directed TestAForcedWithdrawalNeverTakesWhatARevokedPaymentHadSpent "a forced wi
 mutate internal/replica/duty/mandate/movements.go 'case m.mistakesFork(batch):' 'case false:'
 directed TestNoProposerFailsAForcedWithdrawalForAResetThatNeverCame "a forced withdrawal is its controller's, and yields to a reset"
 
+# Without the voters' refusal of a merchant's order of several steps.
+mutate internal/replica/duty/mandate/movements.go 'case m.Store.BreaksWholePulls(batch.Ref()):' 'case false:'
+directed TestNoProposerLetsAMerchantTrapAHold 'the script'
+
 # Without the members' notes of a closing.
 mutate internal/anchor/service/closing.go 'lost != nil {' 'false {'
 directed TestOneMembersNoteKeepsAChainClosed 'nothing is final after the closing'

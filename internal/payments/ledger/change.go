@@ -8,10 +8,11 @@ import (
 
 // A Change is what one batch does to the ledger. It never changes once made.
 type Change struct {
-	deltas  []delta // by rising index
-	opened  []chain.Key
-	yielded []chain.Payment
-	replay  *chain.Replay
+	deltas     []delta // by rising index
+	opened     []chain.Key
+	yielded    []chain.Payment
+	replay     *chain.Replay
+	splitsPull bool
 	// These are the tables before and after it. Both are nil if the batch has no orders.
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
@@ -21,6 +22,9 @@ type Change struct {
 	// lasting is nil unless the batch edits the lasting records.
 	lasting *trieChange
 }
+
+// SplitsPull reports that some transaction does, and is not one that a replay brings back.
+func (c *Change) SplitsPull() bool { return c.splitsPull && c.replay == nil }
 
 // Bytes returns about how much memory the change holds.
 func (c *Change) Bytes() int {

@@ -23,6 +23,8 @@ func (m *moving) force(entry *chain.Payment) chain.Result {
 		return chain.Failed
 	case payer == absent || settings.ControllersAddress(entry.From) != f.Controller || m.records.get(record) != nil:
 		return chain.Failed
+	case f.HeedsStamp && m.orders.hasStamp(uint32(payer), f.Order, m.second):
+		return chain.Failed
 	case !fits || cost > account.Balance || fee > f.MaxFee || (exit == absent && m.size() >= mostOpened):
 		return chain.Failed
 	}

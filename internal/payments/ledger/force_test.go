@@ -15,9 +15,10 @@ var outside = chain.Key{7}
 func (d *desk) move(m chain.Movement) bool {
 	d.t.Helper()
 	logged := &chain.Batch{Body: chain.AppendEntry(nil, new(m.Entry(d.Book().Supply.Movements)), chain.Paid)}
-	batch := &chain.Batch{Body: d.MovementsBody(logged, 0)}
+	logged.Header.Time = chain.Time(1000 * d.second)
+	batch := &chain.Batch{Header: logged.Header, Body: d.MovementsBody(logged, 0)}
 	for _, result := range []chain.Result{chain.Failed, chain.Paid, chain.PaidOpening} {
-		if _, err := d.Execute(&chain.Batch{Body: chain.AppendEntry(nil, new(batch.Payment(0)), result)}); (err == nil) != (result == batch.Result(0)) {
+		if _, err := d.Execute(&chain.Batch{Header: logged.Header, Body: chain.AppendEntry(nil, new(batch.Payment(0)), result)}); (err == nil) != (result == batch.Result(0)) {
 			d.t.Fatalf("with the result %d for %d, a voter says %v", result, batch.Result(0), err)
 		}
 	}
@@ -70,6 +71,11 @@ func TestWhenAForcedWithdrawalFails(t *testing.T) {
 		e.SetNote(arrearsNote, Owed{{Tip: chain.BatchRef{Seq: 9}, From: 5, Next: 5}}.note())
 		d.Apply(d.At(), e.End(now), nil)
 	}
+	stamp := func(d *desk) {
+		dated := d.ann.Envelope("out", d.second)
+		dated.Date = d.second
+		d.want("", d.ann.One(dated, tx.Step{Transfers: []tx.Transfer{d.to(d.bob, 1)}}))
+	}
 	for name, c := range map[string]struct {
 		arrange func(*desk, *chain.Movement)
 		pays    bool
@@ -82,10 +88,17 @@ func TestWhenAForcedWithdrawalFails(t *testing.T) {
 		"a replaced key":       {func(d *desk, _ *chain.Movement) { replaceKey(d) }, false},
 		"the new key":          {func(d *desk, m *chain.Movement) { replaceKey(d); m.Forcing.Controller = chain.Key{3} }, true},
 		"a cancelled order":    {func(d *desk, _ *chain.Movement) { d.want("", d.ann.Cancel("out", d.second)) }, false},
-		"another fork":         {func(_ *desk, m *chain.Movement) { m.Forcing.Fork = 1 }, false},
-		"a reset's debts":      {func(d *desk, m *chain.Movement) { owe(d); m.Forcing.Yields = true }, false},
-		"debts that are paid":  {func(_ *desk, m *chain.Movement) { m.Forcing.Yields = true }, true},
-		"debts kept for ever":  {func(d *desk, _ *chain.Movement) { owe(d) }, true},
+		"an ID with a date":    {func(d *desk, m *chain.Movement) { stamp(d); m.Forcing.HeedsStamp = true }, false},
+		"one of yesterday": {func(d *desk, m *chain.Movement) {
+			stamp(d)
+			d.second, m.Forcing.HeedsStamp = d.second+2*tx.StampLife, true
+		}, true},
+		"one before protocol 9": {func(d *desk, _ *chain.Movement) { stamp(d) }, true},
+		"an ID with no stamp":   {func(_ *desk, m *chain.Movement) { m.Forcing.HeedsStamp = true }, true},
+		"another fork":          {func(_ *desk, m *chain.Movement) { m.Forcing.Fork = 1 }, false},
+		"a reset's debts":       {func(d *desk, m *chain.Movement) { owe(d); m.Forcing.Yields = true }, false},
+		"debts that are paid":   {func(_ *desk, m *chain.Movement) { m.Forcing.Yields = true }, true},
+		"debts kept for ever":   {func(d *desk, _ *chain.Movement) { owe(d) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, forced, _ := forcingDesk(t)

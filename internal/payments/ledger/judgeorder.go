@@ -15,14 +15,24 @@ func (t *OrderTable) tableQueries(orders, ends []query, i int, signed *tx.Signed
 		orders = append(orders, newQuery(chain.PackKey(payer, signed.Key()), since, i, ownRecord))
 	}
 	if !e.Made {
-		// Nodes differ in what they keep from the floor down, so none of that may count.
-		from := max(since+1-min(since, tx.StampLife), t.floor+1)
-		ends = append(ends, newQuery(chain.PackKey(payer, signed.Slot().Order), from, i, stampRecord))
+		ends = append(ends, newQuery(chain.PackKey(payer, signed.Slot().Order), t.stampsFrom(since), i, stampRecord))
 	}
 	if account.UsedNonces() {
 		ends = append(ends, newQuery(chain.PackKey(payer, chain.ConversionKey), since, i, conversionRecord))
 	}
 	return orders, ends
+}
+
+// stampsFrom returns the first second of the stamps that take an ID at some second.
+// Nodes differ in what they keep from the floor down, so none of that may count.
+func (t *OrderTable) stampsFrom(second uint64) uint64 {
+	return max(second+1-min(second, tx.StampLife), t.Floor()+1)
+}
+
+func (t *OrderTable) hasStamp(payer uint32, undated chain.OrderKey, second uint64) bool {
+	var known tableAnswers
+	t.answer([]query{newQuery(chain.PackKey(payer, undated), t.stampsFrom(second), 0, stampRecord)}, &known)
+	return known[0].met != 0
 }
 
 func (j *judgement) packed(key chain.OrderKey) chain.PackedRecord {

@@ -41,7 +41,7 @@ func Moved(entry *chain.Payment) chain.Key {
 
 // Move works out a batch of movements, and leaves the state as it is. It takes the batch's word that the anchor's log has them.
 func (s *State) Move(batch *chain.Batch) (*Change, error) {
-	m := s.beginMoving()
+	m := s.beginMoving(batch.Header.Time)
 	for i := range batch.Len() {
 		if result, err := m.enter(new(batch.Payment(i))); err != nil {
 			return nil, fmt.Errorf("entry %d may not enter: %w", i, err)
@@ -56,9 +56,9 @@ func (s *State) Move(batch *chain.Batch) (*Change, error) {
 	return change, nil
 }
 
-// MovementsBody gives each of the log's next movements its result, for a fresh batch of a fork. It ends before one that can't be made.
+// MovementsBody gives each of the log's next movements its result, for a fresh batch of a fork with their header's time. It ends before one that can't be made.
 func (s *State) MovementsBody(logged *chain.Batch, fork chain.Fork) (body []byte) {
-	m := s.beginMoving()
+	m := s.beginMoving(logged.Header.Time)
 	for i := range logged.Len() {
 		entry := new(logged.Payment(i)).MadeOn(fork)
 		result, err := m.enter(&entry)
@@ -73,6 +73,7 @@ func (s *State) MovementsBody(logged *chain.Batch, fork chain.Fork) (body []byte
 // moving is a state as a batch's movements so far would leave it.
 type moving struct {
 	*State
+	second    uint64
 	book      chain.RuleBook
 	records   lastingRecords
 	newcomers map[chain.Key]int
@@ -80,8 +81,8 @@ type moving struct {
 	gains     map[int]*delta
 }
 
-func (s *State) beginMoving() *moving {
-	return &moving{State: s, book: *s.Book(), records: lastingRecords{trie: s.lasting, seq: s.at.Seq}, newcomers: map[chain.Key]int{}, gains: map[int]*delta{}}
+func (s *State) beginMoving(at chain.Time) *moving {
+	return &moving{State: s, second: at.Seconds(), book: *s.Book(), records: lastingRecords{trie: s.lasting, seq: s.at.Seq}, newcomers: map[chain.Key]int{}, gains: map[int]*delta{}}
 }
 
 func (m *moving) enter(entry *chain.Payment) (_ chain.Result, err error) {

@@ -20,10 +20,13 @@ func (e *Execution) transact(w *sighting, i int, ration *Ration) tx.Refusal {
 	if refusal != "" {
 		return refusal
 	}
-	if !j.withinRation(ration) {
+	splits := j.envelope.SplitsPull()
+	if splits && e.WholePulls {
+		return tx.RefusedScope
+	} else if !j.withinRation(ration) {
 		return tx.RefusedRation
 	}
-	e.effect = j.apply()
+	e.effect, e.splitsPull = j.apply(), e.splitsPull || splits
 	return ""
 }
 

@@ -117,6 +117,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 	}
 	d.store.running.become(d)
 	d.reserve(total)
+	d.execution.WholePulls = d.store.TakesOnlyWholePulls()
 	d.catchUpBeside(func() {
 		d.execution.RunAll(head, portions, func(serving, i int, result chain.Result, refusal string) bool {
 			s := servings[serving]

@@ -50,15 +50,16 @@ func (b *Store) BuildMovements(parent chain.BatchRef, fork chain.Fork, at chain.
 	}
 	head := b.head.Load()
 	logged := b.rules.confirmedBody(head.Book().Supply.Movements, uint64(min(mostMovements, head.Book().Rules().MaxBatch)))
-	body := head.MovementsBody(&chain.Batch{Body: logged}, fork)
+	dated := chain.BatchHeader{Time: max(header.Time, at)}
+	body := head.MovementsBody(&chain.Batch{Header: dated, Body: logged}, fork)
 	if len(body) == 0 {
 		return nil, nil
 	}
-	change, err := head.Move(&chain.Batch{Body: body})
+	change, err := head.Move(&chain.Batch{Header: dated, Body: body})
 	if err != nil {
 		return nil, err
 	}
-	batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
+	batch := chain.NewBatch(b.chainID, parent, dated.Time, body, head.Preview(change).Root)
 	return batch, b.Add(batch)
 }
 

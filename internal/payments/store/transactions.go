@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/attached"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/tx"
 )
 
 // AllowTransactions says whether the anchor's log has switched them on. It reports a change.
@@ -17,6 +18,19 @@ func (b *Store) AllowTransactions(allowed bool) bool {
 // TakesTransactions returns what AllowTransactions was last told.
 func (b *Store) TakesTransactions() bool { return b.rules.transactions.Load() }
 
+// RequireWholePulls says whether the anchor's log keeps a transaction that SplitsPull out of fresh batches.
+// The ledger itself takes one, since an earlier batch may have it.
+func (b *Store) RequireWholePulls(required bool) { b.rules.wholePulls.Store(required) }
+
+// TakesOnlyWholePulls returns what RequireWholePulls was last told.
+func (b *Store) TakesOnlyWholePulls() bool { return b.rules.wholePulls.Load() }
+
+// BreaksWholePulls reports that a batch which was checked or built lately may not be a fresh one.
+func (b *Store) BreaksWholePulls(batch chain.BatchRef) bool {
+	change := b.changes.get(batch)
+	return b.TakesOnlyWholePulls() && change != nil && change.SplitsPull()
+}
+
 // roomOf returns the most room that a batch can take under a max_batch, which its last transaction may pass.
 func (r *rules) roomOf(maxBatch int) int {
 	if r.transactions.Load() {
@@ -25,10 +39,11 @@ func (r *rules) roomOf(maxBatch int) int {
 	return maxBatch
 }
 
-// keepOutEarly closes the standings of transactions until they are switched on, so that no pool holds or sends one.
+// keepOutEarly closes the standings of the transactions that the protocol does not take, so that no pool holds or sends one.
 func (r *rules) keepOutEarly(standings []ledger.Standing, payment func(i int) *chain.Payment) []ledger.Standing {
-	for i := 0; i < len(standings) && !r.transactions.Load(); i++ {
-		if payment(i).Attached != nil {
+	allowed, wholePulls := r.transactions.Load(), r.wholePulls.Load()
+	for i := 0; i < len(standings) && (!allowed || wholePulls); i++ {
+		if p := payment(i); p.Attached != nil && (!allowed || tx.Of(p).Envelope().SplitsPull()) {
 			standings[i] = ledger.Malformed
 		}
 	}

@@ -56,6 +56,7 @@ func (m *Mandates) Step() {
 	if changed {
 		m.Store.Enact(c.enacted)
 	}
+	m.Store.RequireWholePulls(m.Anchor.Allows(release.WholePulls))
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
 	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched
 	switched = m.Store.AllowReturningHolders(m.Anchor.Allows(release.ReturningHolders)) || switched

@@ -119,11 +119,13 @@ func (m *Mandates) CallsFor(batch *chain.BatchHeader) bool {
 }
 
 // JudgeMovements refuses a fresh batch of payments that passes a due movement. So no proposer can leave a deposit
-// out for long, or after a reset fail the payments that had spent one.
+// out for long, or after a reset fail the payments that had spent one. It also refuses what only an earlier protocol took.
 func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
 	switch due := m.Anchor.Escrow().Overdue(); {
 	case !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
 	case m.mistakesFork(batch):
+		return consensus.Refuse
+	case m.Store.BreaksWholePulls(batch.Ref()):
 		return consensus.Refuse
 	case !m.mayLackMovements(due):
 	case !m.Ledger.RestsAtHead():

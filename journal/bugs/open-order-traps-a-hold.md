@@ -1,0 +1,13 @@
+# A merchant's unfinished order trapped a hold
+
+**Found by** a tester, a model, on the real programs.
+
+**How it showed.** A merchant sent the first of two steps under a hold. That moved the rest into the order's own hold, which `grant end` did not free, and a later grant with a limit of 5 then took 490.
+
+**Cause.** An order outlives the grant that began it, and only its first step is charged to a grant.
+
+**Fix.** From protocol 9 on, a grant with a payee signs only orders of one step. Doors, pools and drafts keep the others out, and voters refuse a fresh batch that has one. The ledger can't refuse them, since stored batches must execute as before. Tying each order to its grant would have changed the stored records.
+
+**Cost.** A merchant can't pay itself a payroll of over 1,000 rows under a grant.
+
+**Tests.** `TestNoProposerLetsAMerchantTrapAHold`, and `TestAMerchantsOrderOfSeveralStepsEntersOnlyBeforeProtocol9` for the old rule.
