@@ -160,3 +160,18 @@ func TestAWithdrawalGoesToNoKeyThatAStaleProofShows(t *testing.T) {
 		w.refuses(ErrNeedsTo)(w.client().Force(w.soon(), Forced{ID: "out", Account: payer.Public(), Amount: 3}, payer))
 	})
 }
+
+func TestWhileTheAnchorIsSilentOneStaleNodeDeniesNothing(t *testing.T) {
+	tell(t, "no order, and no grant", func(w *world) {
+		w.set(func(f *faults) { f.lags = true }, "a")
+		w.pays(w.device("b"), invoice(7))
+		music := limit(merchant, 100)
+		w.done(w.device("b").Amend(w.soon(), Change{Name: "music", Grant: &music}))
+		w.with(func() { w.anchorDown = true })
+		w.done(w.device("a", "b", "c").Show(w.soon(), invoice(7)))
+		w.done(w.device("a", "b", "c").EndGrant(w.soon(), "music"))
+		if o, err := w.device("a", "b", "c").Show(w.soon(), invoice(8)); err != nil || o.State != Unpaid {
+			w.Errorf("an unknown order is %s: %v", o.State, err)
+		}
+	})
+}

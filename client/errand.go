@@ -56,7 +56,7 @@ type finding struct {
 }
 
 func (e *errand) run(ctx context.Context) (finding, error) {
-	e.now, e.from, e.signing = e.client.present(ctx), e.order.envelope.Date, make(chan struct{}, 1)
+	e.now, e.from, e.signing = e.client.present(ctx, e.order.envelope.Payer.Account), e.order.envelope.Date, make(chan struct{}, 1)
 	if e.makesGrant() {
 		if err := e.client.trust.HearAnchor(ctx); err != nil {
 			return finding{Outcome: Outcome{Key: e.order.id}}, err

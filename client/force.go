@@ -96,7 +96,7 @@ func (f *forcing) try(ctx context.Context) (Outcome, error) {
 }
 
 func (f *forcing) lookAtOrder(ctx context.Context) (provenOrder, error) {
-	now := f.present(ctx)
+	now := f.present(ctx, f.Forced.Account)
 	return nodes.Persist(ctx, f.nodes, func(ctx context.Context, turn *nodes.Turn) (provenOrder, error) {
 		answer, s, err := f.proveRecords(ctx, turn, f.Forced.Account, "records?stamp="+keyList(f.key)+"&orders="+keyList(f.key), now)
 		if err != nil {

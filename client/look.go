@@ -38,17 +38,29 @@ type sight struct {
 }
 
 // A present is the anchor's checkpoint as of some moment in a call. It is asked for only if an answer depends on it.
-type present func() nodes.Floor
+type present func() (nodes.Floor, error)
 
-func (c *Client) present(ctx context.Context) present {
-	return sync.OnceValue(func() nodes.Floor { return c.trust.FloorNow(ctx) })
+// present takes the witnesses' word on an account while the anchor is silent, since an old proof holds as well as a new one.
+func (c *Client) present(ctx context.Context, account chain.Key) present {
+	return sync.OnceValues(func() (nodes.Floor, error) {
+		floor, heard := c.trust.AskFloor(ctx)
+		if heard {
+			return floor, nil
+		}
+		_, final, err := c.account(ctx, account)
+		floor.Raise(nodes.Position{}, final.at.Height)
+		return floor, err
+	})
 }
 
-func at(floor nodes.Floor) present { return func() nodes.Floor { return floor } }
+func at(floor nodes.Floor) present { return func() (nodes.Floor, error) { return floor, nil } }
 
 func (now present) check(block *chain.Header) error {
-	if checkpoint := now().Final; block.Height < checkpoint {
-		return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+	floor, err := now()
+	if err != nil {
+		return fmt.Errorf("the anchor is silent, and %w", nodes.Plain(err))
+	} else if block.Height < floor.Final {
+		return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", floor.Final)
 	}
 	return nil
 }
@@ -56,13 +68,9 @@ func (now present) check(block *chain.Header) error {
 // Records proves an account and the lasting records of up to 100 of its orders, or with none, all of its grants and holds.
 // The view is at least as new as the anchor's checkpoint was when it was called. While the anchor is silent, it is as new as Account's figures.
 func (c *Client) Records(ctx context.Context, address chain.Key, orders ...chain.OrderKey) (*tx.View, error) {
-	floor, heard := c.trust.AskFloor(ctx)
-	if !heard {
-		_, final, err := c.account(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		floor.Raise(nodes.Position{}, final.at.Height)
+	floor, err := c.present(ctx, address)()
+	if err != nil {
+		return nil, err
 	}
 	route, now := "grants", at(floor)
 	if len(orders) > 0 {
@@ -138,8 +146,9 @@ func unsound(err error) error { return errors.New("its proof does not hold: " + 
 // whyNoAccount tells an account that is missing from one that is not final yet. No proof can show either.
 func (c *Client) whyNoAccount(ctx context.Context, node string, address chain.Key, now present) error {
 	var said api.Account
+	floor, unknown := now()
 	covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said)
-	if err = errors.Join(err, now().Check(covers)); err != nil {
+	if err = errors.Join(err, unknown, floor.Check(covers)); err != nil {
 		return nodes.Plain(err)
 	} else if said.Committed.Exists {
 		return errors.New("the payment that opened the payer's account is not final yet")

@@ -37,7 +37,7 @@ func (c *Client) ReadPast(ctx context.Context, payer chain.Key, count uint64, pa
 		past.Outcomes, past.Records, past.cursors = map[chain.Hash]Outcome{}, map[chain.OrderRecord]bool{}, map[string]string{}
 	}
 	_, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (bool, error) {
-		_, seen, err := c.proveRecords(ctx, turn, payer, "records", c.present(ctx))
+		_, seen, err := c.proveRecords(ctx, turn, payer, "records", c.present(ctx, payer))
 		if err != nil {
 			return false, err
 		} else if seen.Account.Sent() < count {

@@ -30,7 +30,7 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		reserved, err := reservedBy(ctx, nodes, address, &account.Final)
+		reserved, err := proveFinal(ctx, nodes, address, &account.Final)
 		if err != nil {
 			return err
 		}
@@ -54,13 +54,18 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	})
 }
 
-// reservedBy returns what an account's open payrolls and grants hold besides its final balance, which it takes from the same proof.
-func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, final *chain.Account) (uint64, error) {
-	if !final.NoPlain() {
+// proveFinal replaces the witnesses' final figures with proven ones, and returns what the account's payrolls and grants hold besides.
+// No proof can show that an account does not exist.
+func proveFinal(ctx context.Context, nodes *client.Client, address chain.Key, final *chain.Account) (uint64, error) {
+	if *final == (chain.Account{}) {
 		return 0, nil
 	}
 	view, err := nodes.Records(ctx, address)
-	if err != nil {
+	if errors.Is(err, client.ErrNotSwitchedOn) { // the nodes are from before lasting records
+		proven, err := nodes.ProvenAccount(ctx, address)
+		*final = proven.Account
+		return 0, err
+	} else if err != nil {
 		return 0, err
 	}
 	*final = view.Account

@@ -1,6 +1,12 @@
 package cli_test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -105,6 +111,26 @@ func TestAReplacedKeyGetsNothingByDefault(t *testing.T) {
 		s.says("wallet sign end.json --yes")
 		s.says("wallet send end.json")
 		s.says("wallet grant list --json", `"grants": []`)
+	})
+}
+
+func TestAFinalBalanceIsProven(t *testing.T) {
+	net, run := stories(t)
+	run("whatever the only node says", func(t *testing.T, s shell, payee string) {
+		s.says("wallet pay " + payee + " 7777")
+		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
+		proxy.ModifyResponse = func(r *http.Response) error {
+			if body, err := io.ReadAll(r.Body); err == nil {
+				if strings.EqualFold(r.Request.URL.Path, "/v1/accounts/"+payee) {
+					body = bytes.ReplaceAll(body, []byte(`"7777"`), []byte(`"9999"`))
+				}
+				r.Body = io.NopCloser(bytes.NewReader(body))
+			}
+			return nil
+		}
+		liar := httptest.NewServer(proxy)
+		defer liar.Close()
+		s.says("wallet balance "+payee+" --node "+liar.URL, "FINAL 7,777 committed (reversible) 9,999")
 	})
 }
 

@@ -62,11 +62,18 @@ export async function proveListed(chain: Chain, node: Node, listed: ListedRow[],
 }
 
 /** Returns one node's page. The rows whose IDs the caller already knows are left out. */
-export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
-  const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
+export async function pageAt(
+  chain: Chain,
+  node: Node,
+  address: Hex,
+  query: HistoryQuery & { sinceMs?: number },
+  signal: AbortSignal,
+  known?: Set<Hex>,
+) {
+  const { cursor, limit = 100, newestFirst = false, sentOnly = false, sinceMs } = query;
   const wanted = `version=3&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
   const { said, covers } = await node.ask(
-    `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
+    `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}${sinceMs ? `&since=${sinceMs}` : ""}`,
     Page,
     signal,
   );

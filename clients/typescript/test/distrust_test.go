@@ -46,3 +46,22 @@ func TestAMerchantBelievesNothingThatOnlyItsCustomerWrote(t *testing.T) {
 		return client.checkProposal(copy).catch((e) => e.message.includes("it is paid"));
 	})`, "true")
 }
+
+// With an archive, rows that only it keeps would be checked against every batch since.
+func TestAShopReadsNothingFromBeforeItsRequest(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1, 1}})
+	buyer, shop := net.Client().Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
+	old := must.Get(buyer.Pay(net.Context, client.Order{Key: "old", To: shop, Amount: 1}, client.Final))
+	since := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(since.Add(time.Second))) // a batch may be dated a little early
+	request := client.Request{Chain: net.Genesis.ChainID(), To: shop, Amount: 7, ID: "basket", Made: since.Add(10 * time.Minute)}
+	must.Get(buyer.Pay(net.Context, client.Order{Key: "other", To: shop, Amount: 2}, client.Final))
+	paid := must.Get(buyer.PayRequest(net.Context, &request, client.Final))
+	newWorker(t, net, 1).want(fmt.Sprintf(`{
+		const [unpatched, said] = [fetch, []];
+		globalThis.fetch = (...call) => unpatched(...call).then(async (answer) => (/\/payments\?/.test(answer.url) && said.push(await answer.clone().text()), answer));
+		const { id } = await client.awaitRequest(kestrel.parseRequest(%q));
+		return [id, said.length > 0, said.join().includes(%q)];
+	}`, must.Get(request.Link()), old.Receipt.ID), paid.Receipt.ID.String()+",true,false")
+}
