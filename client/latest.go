@@ -27,7 +27,7 @@ type Latest struct {
 func (c *Client) LatestSent(ctx context.Context, payer chain.Key, most int) (Latest, error) {
 	var mu sync.Mutex
 	var deepest Latest
-	now := c.present(ctx)
+	now := c.present(ctx, payer)
 	whole, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (latest Latest, err error) {
 		c.nodes.Deepest(turn.Node, func() (covers api.Coverage, cutShort bool) {
 			latest, covers, err = c.latestAt(ctx, turn, payer, most, now)
@@ -57,7 +57,7 @@ func (c *Client) latestAt(ctx context.Context, turn *nodes.Turn, payer chain.Key
 		answered := turn.Await(nodes.Proof)
 		if covers, err = c.nodes.Ask(ctx, list, 0, nil, &page); err != nil && !nodes.Lacks(err) {
 			return latest, covers, err
-		} else if err := now().Check(covers); err != nil {
+		} else if err := now.covers(covers); err != nil {
 			return latest, covers, err
 		}
 		answered()

@@ -65,6 +65,12 @@ func (now present) check(block *chain.Header) error {
 	return nil
 }
 
+// covers is check for a node's word of what it has.
+func (now present) covers(said api.Coverage) error {
+	floor, err := now()
+	return cmp.Or(nodes.Plain(err), floor.Check(said))
+}
+
 // Records proves an account and the lasting records of up to 100 of its orders, or with none, all of its grants and holds.
 // The view is at least as new as the anchor's checkpoint was when it was called. While the anchor is silent, it is as new as Account's figures.
 func (c *Client) Records(ctx context.Context, address chain.Key, orders ...chain.OrderKey) (*tx.View, error) {
@@ -146,9 +152,8 @@ func unsound(err error) error { return errors.New("its proof does not hold: " + 
 // whyNoAccount tells an account that is missing from one that is not final yet. No proof can show either.
 func (c *Client) whyNoAccount(ctx context.Context, node string, address chain.Key, now present) error {
 	var said api.Account
-	floor, unknown := now()
 	covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said)
-	if err = errors.Join(err, unknown, floor.Check(covers)); err != nil {
+	if err = errors.Join(err, now.covers(covers)); err != nil {
 		return nodes.Plain(err)
 	} else if said.Committed.Exists {
 		return errors.New("the payment that opened the payer's account is not final yet")
