@@ -104,11 +104,6 @@ func (w *Wallet) Capture(ctx context.Context, order Order, want Firmness) (Outco
 	return e.carryOut(ctx)
 }
 
-func (w *Wallet) capturing(step tx.Step) []tx.Step {
-	step.Ends = []tx.End{{Grant: w.base.Payer.Grant}}
-	return []tx.Step{step}
-}
-
 // Grant proves one of an account's, as of the anchor's checkpoint, and returns that block's second too. It fails with ErrNoGrant if there is none.
 // Before you count on a grant, check its keyholders, its payee, its end and what is left. Only a hold is sure to be covered.
 func (c *Client) Grant(ctx context.Context, account chain.Key, name string) (_ tx.Granted, second uint64, _ error) {

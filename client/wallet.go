@@ -230,6 +230,11 @@ func (w *Wallet) compare(s *subject, order Order) error {
 	return s.setSteps(steps)
 }
 
+func (w *Wallet) capturing(step tx.Step) []tx.Step {
+	step.Ends = []tx.End{{Grant: w.base.Payer.Grant}}
+	return []tx.Step{step}
+}
+
 func (c *Client) show(ctx context.Context, order *subject) (finding, error) {
 	return (&errand{client: c, order: order, want: Final}).run(ctx)
 }
