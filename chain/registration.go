@@ -57,10 +57,17 @@ func (r *Registration) Check() error {
 		return fmt.Errorf("key %s stands for suspended validators, and nobody can sign for it", r.Key)
 	case r.Stake > MaxStake:
 		return fmt.Errorf("stake %d is over the limit of %d", r.Stake, MaxStake)
-	case len(r.Address) > MaxAddressBytes:
-		return fmt.Errorf("address has %d bytes, over the limit of %d", len(r.Address), MaxAddressBytes)
-	case r.Address != "" && !isHostPort(r.Address):
-		return fmt.Errorf("address %q is not host:port", r.Address)
+	}
+	return CheckAddress(r.Address)
+}
+
+// CheckAddress tests where a node says that it can be dialled. A hidden one says nothing.
+func CheckAddress(address string) error {
+	switch {
+	case len(address) > MaxAddressBytes:
+		return fmt.Errorf("address has %d bytes, over the limit of %d", len(address), MaxAddressBytes)
+	case address != "" && !isHostPort(address):
+		return fmt.Errorf("address %q is not host:port", address)
 	}
 	return nil
 }

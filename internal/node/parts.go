@@ -47,6 +47,12 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
 	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: &n.signing.statements, loaded: n.loaded, log: n.log}
+	if peers := n.home.Config.Peers; !peers.Hidden {
+		anchor.moves = new(chain.Hash)
+		if n.signing.lease != nil {
+			anchor.address = peers.Dialable()
+		}
+	}
 	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
 	n.reader = anchor
 	n.startChallenging(ctx, challenge)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -15,9 +14,8 @@ const seedRetry = 5 * time.Second
 
 func (n *node) treeSettings(links *mesh.Mesh) follow.Settings {
 	peers := &n.home.Config.Peers
-	settings := follow.Settings{Hidden: peers.Hidden, Secret: newChallenge(), SourceOf: func(peer chain.Key) string { return string(links.SourceOf(peer)) }}
-	if host, port, _ := net.SplitHostPort(peers.Address()); host != "" && port != "0" && !net.ParseIP(host).IsUnspecified() {
-		settings.Address = peers.Address()
+	settings := follow.Settings{
+		Address: peers.Dialable(), Hidden: peers.Hidden, Secret: newChallenge(), SourceOf: func(peer chain.Key) string { return string(links.SourceOf(peer)) },
 	}
 	for _, p := range peers.Extra {
 		settings.Friends = append(settings.Friends, chain.Validator{Key: p.Key, Address: p.Address})

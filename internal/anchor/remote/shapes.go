@@ -176,6 +176,22 @@ type Page struct {
 	Notice *anchor.Notice `json:"notice,omitempty"`
 	// Roll names the roll call of an anchor that has just started. A node gets it until it has read that start's first entry.
 	Roll *chain.Hash `json:"roll,omitempty"`
+	// Moves is for a node that named another list.
+	Moves *Moves `json:"moves,omitempty"`
+}
+
+// Moves lists the validators whose active nodes are not at their registered addresses. Nobody signs it, since
+// a link's handshake proves the key, and peers go on dialling the registered address too.
+type Moves struct {
+	// Tag names the list, and is zero for an empty one.
+	Tag  chain.Hash `json:"tag"`
+	List []Move     `json:"list,omitempty"`
+}
+
+// A Move says where a validator's key can be dialled.
+type Move struct {
+	Key     chain.Key `json:"key"`
+	Address string    `json:"address"`
 }
 
 // A ProvedBlock is one item of a proof's body. The last may list the proof's custodians.

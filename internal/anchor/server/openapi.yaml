@@ -30,6 +30,8 @@ paths:
         - {name: wait, in: query, description: "How long to wait for an entry, up to a minute.", schema: {type: string, example: 10s}}
         - {name: after, in: query, description: "The `prev` of the first entry. A log that differs is refused.", schema: {type: string, pattern: "^[0-9a-f]{64}$"}}
         - {name: summary, in: query, description: "Adds any summary that stands for more entries than this.", schema: {type: integer, minimum: 0}}
+        - {name: address, in: query, description: "In a validator's signed poll, the host:port at which peers can dial its node.", schema: {type: string}}
+        - {name: moves, in: query, description: "In a node's signed poll, adds the list of moves unless it has this tag.", schema: {type: string, pattern: "^[0-9a-f]{64}$"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -682,6 +684,12 @@ components:
       properties:
         key: {type: string}
         stake: {type: integer}
+    Move:
+      type: object
+      required: [key, address]
+      properties:
+        key: {type: string}
+        address: {type: string}
     Movement:
       type: object
       required: [number, kind, amount, time, balance]
@@ -702,6 +710,12 @@ components:
       properties:
         before: {$ref: "#/components/schemas/Supply"}
         movements: {nullable: true, type: array, items: {$ref: "#/components/schemas/Movement"}}
+    Moves:
+      type: object
+      required: [tag]
+      properties:
+        tag: {type: string}
+        list: {type: array, items: {$ref: "#/components/schemas/Move"}}
     Notice:
       type: object
       required: [block, time, signature]
@@ -728,6 +742,7 @@ components:
         lost_before: {type: integer}
         notice: {$ref: "#/components/schemas/Notice"}
         roll: {type: string}
+        moves: {$ref: "#/components/schemas/Moves"}
     PaidOut:
       type: object
       required: [id, amount, earlier]

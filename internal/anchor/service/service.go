@@ -145,6 +145,7 @@ func (s *Service) Tick() time.Duration {
 		return idleTick
 	}
 	t.readers.sweep(s.Signers())
+	t.moves.relist(s.clock.Steady(), s.authority.Log())
 	s.tellConfirmed()
 	s.advance()
 	if !s.state.Stage.Signs() {

@@ -49,6 +49,7 @@ type standing struct {
 	lostReset       *anchor.KeptReset
 	lostClosing     *anchor.Entry
 	calendar        calendar
+	moves           *remote.Moves
 }
 
 // View returns the same one as before unless something has changed.
@@ -60,6 +61,9 @@ func (s *Service) View() *View {
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Proofs.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
 		lostReset: s.notes.lostReset(), lostClosing: s.notes.ownLostClosing(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
+	}
+	if s.turn != nil {
+		now.moves = s.turn.moves.list
 	}
 	notices := a.Proofs.Notices()
 	if len(notices) > 0 {

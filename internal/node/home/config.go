@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -42,6 +43,14 @@ func (p *PeersConfig) Address() string {
 		return ""
 	}
 	return cmp.Or(p.Advertise, p.Listen)
+}
+
+// Dialable is Address if others could dial that, and otherwise empty.
+func (p *PeersConfig) Dialable() string {
+	if host, _, _ := net.SplitHostPort(p.Address()); chain.CheckAddress(p.Address()) != nil || net.ParseIP(host).IsUnspecified() {
+		return ""
+	}
+	return p.Address()
 }
 
 // A Peer is a node's identity and where to dial it.

@@ -31,7 +31,7 @@ const (
 	dialBurst = 200
 )
 
-// A dialer keeps trying one wanted peer at one address.
+// A dialer keeps trying one wanted peer.
 type dialer struct {
 	address string
 	stop    context.CancelFunc
@@ -48,9 +48,26 @@ func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {
 	return &dialer{address: address, stop: stop}
 }
 
-func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
+// AlsoAt gives some peers a second address, in place of the last list. One that Connect gave no address is still not dialled.
+func (m *Mesh) AlsoAt(addresses map[chain.Key]string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.moved = addresses
+}
+
+// nextAddress takes turns between a peer's two, since the word of a move may be old or false.
+func (m *Mesh) nextAddress(peer chain.Key, registered, failed string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if moved := m.moved[peer]; moved != "" && moved != failed {
+		return moved
+	}
+	return registered
+}
+
+func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, registered string) {
 	retry, lost, complained := firstRetry, time.Now(), false
-	turns, sockets := m.firstDials, &dial.Dialer{Timeout: dialTimeout, From: m.sourceFor(address), Tune: tuneDial}
+	turns, failed := m.firstDials, ""
 	var dialed *link
 	defer func() { m.hangUp(dialed) }()
 	for ctx.Err() == nil {
@@ -74,11 +91,13 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		}
 		began, gap := time.Now(), wait.Jitter(retry)
 		retry, turns = min(2*retry, lastRetry), m.redials
-		err := m.dial(ctx, sockets, peer, address)
+		address := m.nextAddress(peer, registered, failed)
+		err := m.dial(ctx, peer, address)
 		if err == nil {
 			dialed = m.linkTo(peer)
 			continue
 		}
+		failed = address
 		if errors.Is(err, errFull) {
 			gap = wait.Jitter(fullRetry)
 		}
@@ -105,8 +124,8 @@ func (m *Mesh) hangUp(l *link) {
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, sockets *dial.Dialer, peer chain.Key, address string) error {
-	began := time.Now()
+func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
+	began, sockets := time.Now(), dial.Dialer{Timeout: dialTimeout, From: m.sourceFor(address), Tune: tuneDial}
 	conn, err := sockets.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err

@@ -58,3 +58,19 @@ func TestDeadPeersHoldUpNoFirstDial(t *testing.T) {
 	a.expect(Down, b)
 	a.expect(Up, b)
 }
+
+func TestAPeerIsFoundAtEitherOfItsAddresses(t *testing.T) {
+	t.Parallel()
+	for _, hasMoved := range []bool{true, false} {
+		a, b, other := startNode(t, keys.Generate()), startNode(t, keys.Generate()), startNode(t, keys.Generate())
+		b.want()
+		other.want()
+		registered, moved := other.address(), b.address()
+		if !hasMoved {
+			registered, moved = moved, registered
+		}
+		a.Connect([]chain.Validator{{Key: b.key(), Address: registered}})
+		a.AlsoAt(map[chain.Key]string{b.key(): moved})
+		a.expect(Up, b)
+	}
+}

@@ -68,6 +68,8 @@ type Mesh struct {
 	mu     sync.Mutex
 	links  map[chain.Key]*link
 	wanted map[chain.Key]*dialer
+	// moved has the second address of each peer that has one.
+	moved map[chain.Key]string
 	// holding says that writers are not woken until Release. held has the links that wait for that.
 	holding bool
 	held    []*link
