@@ -79,6 +79,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [rollback-state](rollback-state.md): keeping the tip's state, against executing again.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
 - [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that did.
+- [health-as-one-value](health-as-one-value.md): ready, cut off, able and fit for the lease, as thresholds on one value.
 - [signer](signer.md): the key on a second machine, and when the two may trust their record.
 - [replay](replay.md): the ledger says what is owed, and every node makes the same batch of it.
 - [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.

@@ -54,6 +54,9 @@ func (n *node) openSigning(ctx context.Context) (err error) {
 	if watch.standsBy {
 		n.log.Info("standing by", "signer", link.Address)
 		s.standsByFor = link.Key
+		if peers := n.home.Config.Peers; !peers.Hidden && peers.Dialable() == "" {
+			n.log.Warn("set peers.advertise, or no peer can dial this node once it has taken over", "listen", peers.Listen)
+		}
 	} else {
 		n.log.Info("took the signer's lease", "signer", link.Address, "record_trusted", !s.lease.Copy().Record().Recovering)
 		s.statements.set(s.lease)
@@ -112,8 +115,8 @@ func (w *signerWatch) run(ctx context.Context) error {
 		}
 	}
 	for w.rest(ctx) == nil {
-		// A standby that is current takes over from a node that takes long to load.
-		w.signing.lease.SetWell(w.isLoaded() && w.loop.well.Load())
+		// A standby that is current takes over from a node that takes long to load, or whose loop has stopped.
+		w.signing.lease.SetWell(w.isLoaded() && w.loop.well.Load() && time.Since(w.loop.lastPass()) < lease)
 		w.signing.lease.Renew()
 		if failure := w.signing.lease.Failure(); errors.Is(failure, signer.ErrStale) {
 			return failure

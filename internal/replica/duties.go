@@ -73,7 +73,7 @@ func (r *Replica) joinDuties() {
 		Checks: &r.Checks, Orphaned: cfg.Observer.Orphaned, Stored: r.markStored,
 	}
 	r.Progress.Config = progress.Config{
-		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk, Signing: r.signing, Cores: r.backlog,
+		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.lanes.Disk, Signing: r.signing, Cores: r.backlog,
 		Height: &r.Height, Orphans: &r.Orphans,
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}
@@ -93,6 +93,7 @@ func (r *Replica) joinDuties() {
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
 		Progress: &r.Progress, Publish: &r.Publish, Kept: r.Poll.Kept, Challenge: cfg.Challenge, Request: r.request,
+		CompletesQuorum: r.completesQuorum, Stuck: r.lanes.Stuck,
 	}
 	r.Refill.Config = refill.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Dir: cfg.Data, BlockLog: r.blockLog, Peers: r.Peers, Upkeep: r.Upkeep,

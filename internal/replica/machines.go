@@ -50,7 +50,7 @@ type machines struct {
 	checker *checker.Checker
 	ledger  *headstate.Machine
 	Upkeep  *upkeep.Machine
-	disk    *jobs.Gauge
+	lanes   *jobs.Gauges
 	backlog *jobs.Backlog
 
 	archives *archives.Marks
@@ -60,7 +60,7 @@ type machines struct {
 func (r *Replica) openMachines() (err error) {
 	backlog, start := jobs.NewBacklog(r.basis.Clock, r.cfg.Env.Run)
 	r.backlog = backlog
-	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, start)
+	r.lanes, r.basis.Jobs = jobs.NewGauges(r.basis.Clock, start)
 	if lease := r.cfg.Lease; lease != nil {
 		r.key.set(lease.Statements(r.basis.Jobs))
 	} else {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/attendance"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -26,13 +27,15 @@ func (r *Replica) Standing() *signer.Standby {
 	if !r.blockLog.IsOpen() || (!r.freshness.Fresh() && !called) {
 		return nil
 	}
-	state := r.Ready.State()
-	return &signer.Standby{Current: state.Ready && !state.CutOff, Called: called}
+	return &signer.Standby{Current: !called && r.start.Health().ClaimsLease(), Called: called}
 }
 
-// Well reports that the node is in touch with the chain, and not far behind it. One that only waits for
-// the anchor or for its survey is well, or two nodes that each needed long for that would take over in turns.
-func (r *Replica) Well() bool { return !r.Ready.State().CutOff && !r.start.Trails(r.Ready.View()) }
+// KeepsLease returns what the lease's holder tells its signer.
+func (r *Replica) KeepsLease() bool { return r.start.Health().KeepsLease() && !r.start.State().CutOff }
+
+func (r *Replica) completesQuorum() bool {
+	return r.cfg.StandsByFor != chain.Key{} && r.Tree.SeesQuorumWith(r.cfg.StandsByFor)
+}
 
 // TakeOver turns a standby into the validator, on the chain and the ledger that it has. For its key this is a new start, so
 // the challenge must have been made since the lease was granted. The caller must end all links, which are under the old key.
@@ -52,8 +55,19 @@ func (r *Replica) TakeOver(lease *signer.Lease, challenge chain.Hash) {
 	r.spread.Owner.NoteRestart(!record.NoVoids)
 	r.Vote.EnterHeight()
 	r.Vote.InheritLock()
+	r.awaitPredecessor()
 	if marks := r.start.Inspect(r.Ready.View(), record, r.Permit.Best); marks != nil {
 		r.signing.Mark(*marks)
+	}
+}
+
+// awaitPredecessor gives the key's last node as long to come back with its orphans as the anchor gives a validator that has no standby.
+// No wait could be endless: both nodes would look the same if that one were gone for good.
+func (r *Replica) awaitPredecessor() {
+	if r.cfg.Lease != nil && r.cfg.Lease.Displaces() {
+		record := r.signing.Record()
+		kept := chain.Position{Fork: record.Inherits.Fork, Height: record.Inherits.Kept}
+		r.Orphans.Carry.Inherit(r.basis.Now().Add(attendance.RescueAfter), record.Lock.Position, record.PriorLock.Position, kept)
 	}
 }
 

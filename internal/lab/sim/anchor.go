@@ -171,10 +171,15 @@ func (p *process) followNeedOfAnchor() {
 	}
 }
 
+func (p *process) pollsLoneAnchor() bool {
+	w := p.w
+	return w.group == nil && cmp.Or(p.staleAnchor, w.anchor.authority) != nil && !p.cutFromAnchor && !p.sparesAnchor && !w.adversary.ignoresDeadline(p)
+}
+
 // readAnchor shows a process the log as it is now, after the node's lag.
 func (w *world) readAnchor(p *process) {
 	authority := cmp.Or(p.staleAnchor, w.anchor.authority)
-	if w.group != nil || authority == nil || p.cutFromAnchor || p.sparesAnchor || w.adversary.ignoresDeadline(p) {
+	if !p.pollsLoneAnchor() {
 		return
 	}
 	w.anchor.reads++

@@ -150,7 +150,7 @@ func (n *node) awaitLease() {
 // keepLease stands in for the node's goroutine that renews it. A node that can't use its signer makes no handshake.
 func (p *process) keepLease() {
 	p.later(signer.RenewEvery, func() {
-		p.lease.SetWell(p.replica.Well())
+		p.lease.SetWell(p.replica.KeepsLease())
 		p.lease.Renew()
 		if down := p.lease.Failure() != nil; down != p.signerDown || errors.Is(p.lease.Failure(), signer.ErrStale) {
 			p.signerDown = down

@@ -25,7 +25,15 @@ func (w *world) giveStandbys() {
 
 func (n *node) standsBy() bool { return n.ownKey != nil && n.id == n.ownKey.Public() }
 
-func (n *node) standBy() { n.key, n.id = n.ownKey, n.ownKey.Public() }
+// standBy first ends even the links whose loss nobody has noticed, or they would end under another key than they began.
+func (n *node) standBy() {
+	if !n.standsBy() {
+		for _, peer := range n.w.nodes {
+			peer.process.closeLink(n, false)
+		}
+	}
+	n.key, n.id = n.ownKey, n.ownKey.Public()
+}
 
 // takeSeat gives the node the validator's key, and the account of what that has signed. The node that had it ends here,
 // since the world can't show two under one key. Package signer's own tests have one sleep through a takeover.
@@ -35,11 +43,6 @@ func (n *node) takeSeat() {
 		if !last.standsBy() && last.running() {
 			last.halt()
 			n.w.after(n.w.dice.span(0, 2*signer.RenewEvery), last.start)
-		}
-		if !last.standsBy() { // even links whose loss nobody has noticed, or they would end under another key than they began
-			for _, peer := range n.w.nodes {
-				peer.process.closeLink(last, false)
-			}
 		}
 		last.standBy()
 		n.signatures, last.signatures = last.signatures, newSignatures()

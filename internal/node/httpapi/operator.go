@@ -174,7 +174,8 @@ func (con *console) look(ctx context.Context) (look, error) {
 	if err != nil {
 		return look{}, errStopping
 	}
-	o.Ready = o.Ready && summary.Ready
+	// The replica was asked before its step, and only that finds out whether the process has slept.
+	o.Ready = o.Ready && summary.Ready && con.summary().Ready
 	if o.HeadHeight > o.Height { // that this node's ledger stands still says nothing of the chain
 		o.HeadTime = max(o.HeadTime, o.Now.Add(-o.Overdue))
 	}

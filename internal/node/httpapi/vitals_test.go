@@ -48,6 +48,19 @@ func TestALookThatAFreezeInterruptsIsNotUsedAgain(t *testing.T) {
 	}
 }
 
+// The count of uptimes takes a look as the process wakes, which later calls share.
+func TestALookGoesByTheStepThatFollowsIt(t *testing.T) {
+	n := newTestNode(t)
+	onLoop := n.server.OnLoop
+	n.server.OnLoop = func(ctx context.Context, f func(Replica)) error {
+		defer n.History.Writer.SetState(history.State{})
+		return onLoop(ctx, f)
+	}
+	if o := must.Get(n.server.console.overview(t.Context())); o.Ready {
+		t.Error("it says that it is ready, as it was before its loop found that it had slept")
+	}
+}
+
 func TestANodeWarnsOfALedgerThatOutgrowsItsMemory(t *testing.T) {
 	for times, want := range map[uint64]bool{0: false, 1: true, 2: false} {
 		n := newTestNode(t, func(c *Config) { c.MemoryLimit = times * c.Store.MemoryBytes() })

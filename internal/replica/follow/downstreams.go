@@ -177,3 +177,15 @@ func (t *Tree) Sightings() []wire.Sighting {
 	}
 	return t.upstreams.seen
 }
+
+// SeesQuorumWith reports that the validators in sight, and one more key, are a quorum with which this node is level.
+// No words can show that while the chain stands for want of that key, so it is only the upstream's claim.
+func (t *Tree) SeesQuorumWith(key chain.Key) bool {
+	level := map[wire.Tag]bool{wire.TagOf(key): true}
+	for _, s := range t.Sightings() {
+		if s.Linked && s.LastVote <= t.view.Published.Height+2 { // they vote above their head, which may be on its way here
+			level[s.Of] = true
+		}
+	}
+	return t.inTouch() && t.view.Set.IsQuorum(t.view.Set.StakeOf(func(member chain.Key) bool { return level[wire.TagOf(member)] }))
+}

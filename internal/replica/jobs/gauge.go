@@ -26,15 +26,29 @@ type Gauge struct {
 	lasted              bool
 }
 
-// NewGauge returns a gauge, and a Runner whose jobs it times.
-func NewGauge(clock *alarm.Alarm, start func(Lane, Job)) (*Gauge, *Runner) {
-	g := GaugeOn(clock)
+// Gauges time the lanes that a vote waits for.
+type Gauges struct{ Disk, ledger *Gauge }
+
+// NewGauges also returns the Runner whose jobs they time.
+func NewGauges(clock *alarm.Alarm, start func(Lane, Job)) (*Gauges, *Runner) {
+	g := &Gauges{GaugeOn(clock), GaugeOn(clock)}
+	timing := [Parallel + 1]*Gauge{Durable: g.Disk, Ledger: g.ledger}
 	return g, New(func(lane Lane, job Job) {
-		if lane == Durable {
-			job = g.timed(job)
+		if gauge := timing[lane]; gauge != nil {
+			job = gauge.timed(job)
 		}
 		start(lane, job)
 	})
+}
+
+// Stuck returns the age of their oldest unfinished job.
+func (g *Gauges) Stuck() time.Duration { return max(g.Disk.oldest(), g.ledger.oldest()) }
+
+func (g *Gauge) oldest() time.Duration {
+	if len(g.given) == 0 {
+		return 0
+	}
+	return g.clock.Now().Sub(g.given[0])
 }
 
 // GaugeOn returns one for other work, which must end in the order in which it began.

@@ -11,10 +11,10 @@ import (
 func TestAHungSyncMakesADiskSlowButAPauseDoesNot(t *testing.T) {
 	var clock alarm.Alarm
 	var job jobs.Job
-	gauge, runner := jobs.NewGauge(&clock, func(_ jobs.Lane, given jobs.Job) { job = given })
+	gauges, runner := jobs.NewGauges(&clock, func(_ jobs.Lane, given jobs.Job) { job = given })
 	expect := func(now chain.Time, slow bool) {
 		t.Helper()
-		if clock.Set(now); gauge.Slow() != slow {
+		if clock.Set(now); gauges.Disk.Slow() != slow {
 			t.Fatalf("at %d ms, slow is %t", now, !slow)
 		}
 	}

@@ -68,8 +68,8 @@ func OpenKeeper(cfg KeeperConfig, now chain.Time) (*Keeper, error) {
 		return nil, err
 	}
 	return &Keeper{
-		book: b, roll: roll, dir: cfg.Dir, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now},
-		genesis: cfg.Genesis, verifier: cfg.Verifier, horizon: seen,
+		book: b, roll: roll, dir: cfg.Dir, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys,
+		turns: turns{heard: now, well: now, wanted: now}, genesis: cfg.Genesis, verifier: cfg.Verifier, horizon: seen,
 	}, nil
 }
 
@@ -96,7 +96,8 @@ func (k *Keeper) Lease(now chain.Time, a Application) (grant Grant, err error) {
 	}
 	next.Prior = a.Copy.Digest // so that the two still agree if the node never hears of this
 	next.Digest = chain.Digest("kestrel/record-lease/v1", []chain.Hash{k.record.Digest, a.Nonce})
-	k.heard, k.well, grant.Record = now, now, next
+	k.grant(now, a.Standby != nil && !k.HandOver)
+	grant.Record = next
 	return grant, k.sync(next)
 }
 
@@ -174,7 +175,7 @@ func (k *Keeper) Confirm(now chain.Time, known Digests) error {
 	}
 	k.heard, k.held = now, k.held.with(known.Holds)
 	if !known.Unwell {
-		k.well = now
+		k.noteWell(now)
 	}
 	return k.keepRoll(known.Holds.Roll)
 }

@@ -55,7 +55,7 @@ func (l *Lease) Apply(nonce chain.Hash, standby *Standby) (granted bool, err err
 	return l.granted, err
 }
 
-// SetWell tells the signer, with the calls that follow, whether the node is in touch with the chain.
+// SetWell tells the signer, with the calls that follow, whether the node does the validator's work.
 func (l *Lease) SetWell(well bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -54,7 +54,7 @@ type Digests struct {
 	Confirmed, Sent chain.Hash
 	// The rest rides along. Holds reaches the signer before anything that acknowledges it has left the node.
 	Holds Holdings
-	// Unwell says that the node is cut off or far behind.
+	// Unwell says that the node does not do the validator's work.
 	Unwell bool
 }
 

@@ -19,9 +19,16 @@ var (
 // it outlasts a node's new start after the signer's reboot, and a short loss of links.
 const mendsWithin = 5 * time.Second
 
+// Two nodes may each seem well until it has the lease. So each time that a holder which still calls is ousted, the next
+// gets twice as long, up to mostDoublings. That ends once one is well provenAfter its takeover.
+const (
+	mostDoublings = 6
+	provenAfter   = 30 * time.Second
+)
+
 // A Standby is what a node that follows the chain says of itself when it applies.
 type Standby struct {
-	// Current says that it hears a quorum.
+	// Current says that it would do the validator's work.
 	Current bool
 	// AnchorSigns says that it has just asked. Without the anchor it could not vote.
 	AnchorSigns bool
@@ -31,8 +38,24 @@ type Standby struct {
 
 // turns decide only who waits for the lease. No signature is safe because of them.
 type turns struct {
-	// The holder last called at heard, and last said that it is in touch with the chain at well. A standby last applied at wanted.
+	// The holder last called at heard, and was last no worse than the standby at well. A standby last applied at wanted.
 	heard, well, wanted chain.Time
+	granted             chain.Time
+	doublings           int
+}
+
+func (t *turns) grant(now chain.Time, ousts bool) {
+	if ousts && now.Sub(t.heard) < lapseAfter {
+		t.doublings = min(t.doublings+1, mostDoublings)
+	}
+	t.heard, t.well, t.granted = now, now, now
+}
+
+func (t *turns) noteWell(now chain.Time) {
+	t.well = now
+	if now.Sub(t.granted) >= provenAfter {
+		t.doublings = 0
+	}
 }
 
 // admit says why an applicant must wait, if it must.
@@ -59,11 +82,14 @@ func (k *Keeper) isDue(now chain.Time, standby *Standby) bool {
 		k.heard, k.well = now, now
 	}
 	k.wanted = now
+	if !standby.Current {
+		k.well = now
+	}
 	lapse := lapseAfter
 	if !k.sound() || !k.record.Shared() {
 		lapse = mendsWithin
 	}
-	return now.Sub(k.heard) >= lapse || (standby.Current && (k.HandOver || now.Sub(k.well) >= mendsWithin))
+	return now.Sub(k.heard) >= lapse || (standby.Current && (k.HandOver || now.Sub(k.well) >= mendsWithin<<k.doublings))
 }
 
 // lacks reports that a copy shows the signer to have gone back. A write that the last change of hands cut off does not.

@@ -17,10 +17,6 @@ const (
 	deafFor   = 5 * lookEvery
 	// toldAtOnce keeps a large set that is short of CPU from adding a message between every pair to its load.
 	toldAtOnce = 32
-	// levelWithin is how far behind a node may be and still know whom to forward payments to.
-	levelWithin = 2 * time.Second
-	// strandedAfter is two polls' time, and half of what the anchor waits before a rescue.
-	strandedAfter = 10 * time.Second
 )
 
 // contact tells whether the chain could be going on without this node. It changes only what clients are told.
@@ -31,10 +27,9 @@ type contact struct {
 	certified, unsettled chain.Time
 	cert                 *chain.Certificate
 	set                  chain.Hash
-	// linked says that it has been in touch with a quorum since it started.
-	linked, cutOff bool
-	// stranded says that it hears neither a quorum nor the anchor, which may have rescued the chain with the rest.
-	stranded bool
+	// quorumAt is the last look at which it was in touch with a quorum, or 0 if there is none since it started or slept.
+	quorumAt chain.Time
+	cutOff   bool
 	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a restart.
 	tooFewVoted chain.Time
 }
@@ -60,20 +55,22 @@ func (m *Machine) stepContact(v *View) {
 		m.reviewPeers(v)
 	}
 	m.dropSettledVotes(v)
+	m.noteBacklog(v)
 	if m.lastAtStart.Height > 0 && !m.readiness.caughtUp && v.Set.MeetsEveryQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting })) {
 		c.tooFewVoted = v.Now
 	}
 
-	if v.HeadCert != nil && v.HeadCert != c.cert {
+	if v.HeadCert != nil && v.HeadCert != c.cert && !c.set.IsZero() { // the first is from the node's own disk
 		c.certified = v.Now
 	}
+	if m.reachesAQuorum(v, allWell) {
+		c.quorumAt = v.Now
+	}
 	// A new set needs time to be linked. A starting node has had that time once it has heard a quorum, and may lose it before it is ready.
-	c.linked = c.linked || m.inTouch(v, v.Set)
-	if !c.cutOff && ((!m.readiness.caughtUp && !c.linked) || v.Set.Hash() != c.set) {
+	if !c.cutOff && ((!m.readiness.caughtUp && c.quorumAt == 0) || v.Set.Hash() != c.set) {
 		c.unsettled = v.Now
 	}
 	c.cert, c.set = v.HeadCert, v.Set.Hash()
-	m.noteStranding(v, !v.Follows && !allWell && m.isStranded(v))
 	if v.Follows {
 		return
 	}
@@ -96,15 +93,13 @@ func (m *Machine) stepContact(v *View) {
 	}
 }
 
-func (m *Machine) isStranded(v *View) bool {
-	return v.MayRescue && m.readiness.caughtUp && v.Now.Sub(max(v.AnchorAnswered, m.contact.certified)) >= strandedAfter && !m.inTouch(v, v.Set)
-}
-
-func (m *Machine) noteStranding(v *View, stranded bool) {
-	if stranded && !m.contact.stranded && !m.contact.cutOff {
-		m.cfg.Log.Warn("cut off from the anchor and from a quorum: sending clients to other nodes", "fork", v.Fork, "height", v.Published)
+// reachesAQuorum takes a new certificate for a sign of that, however few the links.
+func (m *Machine) reachesAQuorum(v *View, allWell bool) bool {
+	if v.Follows {
+		return v.Current || v.CompletesQuorum()
 	}
-	m.contact.stranded = stranded
+	c := &m.contact
+	return allWell || m.inTouch(v, v.Set) || (c.certified > c.since() && !c.cutOff)
 }
 
 // level reports that the node is near the chain's head. Only statuses that came

@@ -67,7 +67,7 @@ func TestStatusesFromBeforeACutDoNotEndIt(t *testing.T) {
 }
 
 func TestReadinessEndsWhenFarBehindOrPaused(t *testing.T) {
-	r, far := running(t), wire.Message{Status: &wire.Status{Height: 11 + readyWithin}}
+	r, far := running(t), wire.Message{Status: &wire.Status{Height: 11 + fewBlocks}}
 	r.pass(lookEvery, far, 1)
 	r.expect(voting)
 	r.pass(lookEvery, far, 2)
@@ -113,20 +113,20 @@ func TestReadinessEndsWhenAHigherForkGoesOn(t *testing.T) {
 		return wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: height}}
 	}
 	r := running(t)
-	r.pass(lookEvery, at(1+readyWithin), 1, 2, 3)
+	r.pass(lookEvery, at(1+fewBlocks), 1, 2, 3)
 	r.expect(voting)
-	r.pass(lookEvery, at(2+readyWithin), 1)
+	r.pass(lookEvery, at(2+fewBlocks), 1)
 	r.expect(voting)
-	r.pass(lookEvery, at(2+readyWithin), 2)
+	r.pass(lookEvery, at(2+fewBlocks), 2)
 	r.expect(State{Voting: true})
 }
 
 func TestQuickBlocksExcuseALagOnlyOnTheSameFork(t *testing.T) {
 	r := running(t)
-	r.cfg.BlockInterval, r.PublishedAt = func() time.Duration { return 200 * time.Millisecond }, r.Now
-	r.pass(lookEvery, wire.Message{Status: &wire.Status{Height: 40}}, 1, 2, 3)
+	r.cfg.BlockInterval = func() time.Duration { return 100 * time.Millisecond }
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Height: 29}}, 1, 2, 3)
 	r.expect(voting)
-	r.pass(lookEvery, wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: 2 + readyWithin}}, 1, 2, 3)
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: 2 + fewBlocks}}, 1, 2, 3)
 	r.expect(State{Voting: true})
 }
 
@@ -137,10 +137,10 @@ func TestReadinessEndsWhenALowerForkGoesOn(t *testing.T) {
 	r.step()
 	r.Fork = 1
 	r.Head.Height, r.Published = 10, 10
-	r.pass(time.Minute, at(100+readyWithin), 1, 2, 3) // they have yet to read of the reset, and get no further
+	r.pass(time.Minute, at(100+fewBlocks), 1, 2, 3) // they have yet to read of the reset, and get no further
 	r.expect(voting)
-	r.pass(lookEvery, at(101+readyWithin), 1)
+	r.pass(lookEvery, at(101+fewBlocks), 1)
 	r.expect(voting)
-	r.pass(lookEvery, at(101+readyWithin), 2)
+	r.pass(lookEvery, at(101+fewBlocks), 2)
 	r.expect(State{Voting: true})
 }

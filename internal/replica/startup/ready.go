@@ -1,27 +1,29 @@
 package startup
 
 import (
+	"cmp"
 	"fmt"
-	"time"
+	"math"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
-	// readyWithin is how many blocks behind a node may be and still answer clients, if its batch is not recent.
-	readyWithin = 8
-	// recentBatch is the age up to which a batch is new enough on a chain of very quick blocks.
-	recentBatch = 10 * time.Second
+	// fewBlocks may be on their way to a sound node, and so say nothing of its age by their number.
+	fewBlocks = 8
+	// offFork is how many blocks a node lacks if another fork has gone on without it.
+	offFork = chain.Height(math.MaxUint64)
 )
 
 // readiness holds answers back until the ledger is as new as a quorum's, and as the anchor's.
 type readiness struct {
-	// final is the checkpoint when the anchor's log became fresh, if knowsFinal.
-	final      chain.Height
-	knowsFinal bool
-	caughtUp   bool
-	rejoined   bool
+	// final is the checkpoint when the anchor's log became fresh, which was at freshAt.
+	final    chain.Height
+	freshAt  chain.Time
+	caughtUp bool
+	rejoined bool
 	// highest and highestFork are no lower than any peer's, and save looking at them all.
 	highest     chain.Height
 	highestFork chain.Fork
@@ -32,8 +34,8 @@ type readiness struct {
 func (m *Machine) stepReadiness(v *View) {
 	r := &m.readiness
 	r.reached = max(r.reached, v.Head.Height)
-	if v.Fresh && !r.knowsFinal {
-		r.final, r.knowsFinal = v.Checkpoint, true
+	if v.Fresh && r.freshAt == 0 {
+		r.final, r.freshAt = v.Checkpoint, v.Now
 	}
 	level := m.survey.done && v.Published >= min(m.survey.height, v.Head.Height)
 	if v.Follows {
@@ -46,32 +48,60 @@ func (m *Machine) stepReadiness(v *View) {
 }
 
 func (m *Machine) isReady(v *View) bool {
-	// With a very short block interval, many blocks behind is no time at all, unless they are of a later fork.
-	if m.cfg.BlockInterval() < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
-		return m.readiness.caughtUp && !m.honestPeerAhead(v, m.readiness.highest, readyWithin)
+	if v.Follows {
+		return m.readiness.caughtUp && m.health.Behind < failingAfter
 	}
-	return m.readiness.caughtUp && v.Head.Height <= v.Published+readyWithin && !m.honestPeerAhead(v, v.Published, readyWithin)
+	return m.readiness.caughtUp && m.health.Behind < levelWithin
 }
 
-// honestPeerAhead reports that too much stake for all of it to be lying has over slack blocks that this node lacks.
+// blocksLacked returns how many the node has yet to announce, or 0 if no more than slack.
+func (m *Machine) blocksLacked(v *View, slack chain.Height) chain.Height {
+	lacked := m.honestLead(v, v.Published, slack)
+	if v.Head.Height > v.Published+slack {
+		return max(lacked, v.Head.Height-v.Published)
+	}
+	return lacked
+}
+
 func (m *Machine) honestPeerAhead(v *View, own, slack chain.Height) bool {
+	return m.honestLead(v, own, slack) > 0
+}
+
+// honestLead returns how many blocks beyond own too much stake has for all of it to be lying, or 0 if no more than slack.
+func (m *Machine) honestLead(v *View, own, slack chain.Height) chain.Height {
 	set, r := v.Set, &m.readiness
 	if r.highest <= own+slack && r.highestFork <= v.Fork {
-		return false
+		return 0
 	}
+	type lead struct {
+		blocks chain.Height
+		stake  chain.Stake
+	}
+	var leads []lead
 	r.highest, r.highestFork = 0, 0
-	var ahead chain.Stake
 	for key := range m.cfg.Linked {
 		p := m.peers[key]
 		if p == nil {
 			continue
 		}
 		r.hear(&p.status)
-		if i, ok := set.Index(key); ok && p.status.Height > r.levelWith(&p.status, v.Fork, own)+slack {
-			ahead += set.At(i).Stake
+		level := r.levelWith(&p.status, v.Fork, own)
+		if i, member := set.Index(key); member && p.status.Height > level+slack {
+			l := lead{p.status.Height - level, set.At(i).Stake}
+			if p.status.Fork != v.Fork {
+				l.blocks = offFork
+			}
+			leads = append(leads, l)
 		}
 	}
-	return set.MeetsEveryQuorum(ahead)
+	slices.SortFunc(leads, func(a, b lead) int { return cmp.Compare(b.blocks, a.blocks) })
+	var stake chain.Stake
+	for _, l := range leads {
+		if stake += l.stake; set.MeetsEveryQuorum(stake) {
+			return l.blocks
+		}
+	}
+	return 0
 }
 
 func (r *readiness) hear(s *wire.Status) {
@@ -94,6 +124,8 @@ func (m *Machine) Waiting(v *View) string {
 	switch {
 	case m.cfg.Closed():
 		return "nothing, since the chain has closed for good"
+	case !m.health.Works():
+		return "its disk or its ledger, which has not finished a job for seconds"
 	case m.marks.Recovering && v.Set.Has(m.cfg.Self):
 		return "a quorum of the other validators, or a new fork, since the signing record may be old"
 	case v.Follows && !m.state.Ready && !v.Current && v.Published == v.Head.Height:

@@ -1,5 +1,5 @@
 // Package startup owns what a node may do since it last started: whether it may
-// sign, whether it is ready to answer clients, and whether it is cut off.
+// sign, and by its Health whether it is ready to answer clients, is cut off, or should have a signer's lease.
 //
 // It takes the anchor's head, peers' answers and a View of the node's own chain.
 // It returns messages to send and marks to save. docs/starting.md argues its rules.
@@ -87,12 +87,15 @@ type View struct {
 	Registrations uint64
 	// Required is the cursor of the set that the anchor goes by.
 	Required uint64
-	// Published is the newest block announced to clients, and PublishedAt the time of its batch.
+	// Published is the newest block announced to clients.
 	Published, Final, Checkpoint chain.Height
-	PublishedAt                  chain.Time
 	CheckpointFork               chain.Fork
 	// Follows says that the node goes by the tree of followers, and not by its links. Current is then the tree's verdict.
 	Follows, Current bool
+	// CompletesQuorum reports that a standby is level with validators which lack only its key for a quorum.
+	CompletesQuorum func() bool
+	// Stuck is as in Health.
+	Stuck time.Duration
 	// Touched is when a quorum's words last came.
 	Touched chain.Time
 	// LedgerLevel says that balances are those of the published block.
@@ -128,7 +131,7 @@ func (v *View) atForkBlock() bool { return v.Fork > 0 && v.Head.Height <= v.Fork
 type State struct {
 	// Ready says that the ledger has caught up, so clients may be answered.
 	Ready bool
-	// Voting says that the node is in the set and free to sign.
+	// Voting says that the node is in the set, free to sign, and not stuck.
 	Voting bool
 	// CutOff says that the chain could be going on without this node.
 	CutOff bool
@@ -168,12 +171,14 @@ type Machine struct {
 	listing   listing
 	readiness readiness
 	contact   contact
+	backlog   backlog
 	held      map[chain.Key]chain.Vote
 
 	Renewals *Renewals
 
-	state State
-	out   Output
+	health Health
+	state  State
+	out    Output
 }
 
 type peer struct {
@@ -194,7 +199,7 @@ func New(cfg Config, record signer.Record) *Machine {
 	m := &Machine{
 		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
 		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
-		survey: survey{challenge: cfg.Challenge},
+		survey: survey{challenge: cfg.Challenge}, health: Health{Apart: unknown, Unanchored: unknown},
 	}
 	m.Renewals = &Renewals{Machine: m, missed: missed{failed: map[chain.Key]bool{}}}
 	m.marks.LostData = m.marks.LostData || m.marks.Recovering
@@ -275,10 +280,15 @@ func (m *Machine) Publish(v *View) {
 		// Should it get a seat, it has the usual time to link to the set.
 		m.contact.cutOff, m.contact.unsettled = !v.Current && (m.readiness.caughtUp || m.contact.cutOff), v.Touched
 	}
+	m.health = m.measure(v)
+	stranded := v.MayRescue && !v.Follows && m.readiness.caughtUp && m.health.mayBeRescuedFrom()
+	if stranded && !m.state.CutOff && !m.contact.cutOff {
+		m.cfg.Log.Warn("cut off from the anchor and from a quorum: sending clients to other nodes", "fork", v.Fork, "height", v.Published)
+	}
 	m.state = State{
 		Ready:  m.isReady(v),
-		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),
-		CutOff: m.contact.cutOff || m.contact.stranded,
+		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self) && m.health.Works(),
+		CutOff: m.contact.cutOff || stranded,
 	}
 	m.state.AllWait = !m.state.Ready && m.contact.tooFewVoted > m.contact.since()
 	if m.state.Ready && (m.state.Voting || !v.Set.Has(m.cfg.Self)) {

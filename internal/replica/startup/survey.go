@@ -33,7 +33,8 @@ type survey struct {
 
 // Paused takes the news that the node has slept, so the chain may have gone on without it.
 func (m *Machine) Paused() {
-	m.survey.done, m.readiness.caughtUp, m.contact.linked = false, false, false
+	m.survey.done, m.readiness.caughtUp, m.contact.quorumAt = false, false, 0
+	m.state.Ready = false // questions can come before the next step
 	m.forgetAnswers()
 }
 
@@ -132,7 +133,7 @@ func (m *Machine) heardEnoughToRead(v *View) bool {
 	if !m.marks.Recovering {
 		return m.heardOut(v, func(*wire.Survey) bool { return true })
 	}
-	return m.readiness.knowsFinal && v.Checkpoint > m.readiness.final+2 && m.heardOut(v, isFirm)
+	return m.readiness.freshAt > 0 && v.Checkpoint > m.readiness.final+2 && m.heardOut(v, isFirm)
 }
 
 // patience is needless for a record that a signer has just confirmed, and a chain that needs this node is waiting.

@@ -1,8 +1,6 @@
 package startup
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -11,7 +9,7 @@ import (
 func (m *Machine) Restart(cfg Config, record signer.Record) {
 	held := m.held
 	*m = *New(cfg, record)
-	m.held = held
+	m.held, m.Renewals.Machine = held, m
 	if own, seen := held[cfg.Self]; seen && m.isLost(own.Position, record.Last.Position) {
 		m.foundLost(own.Position, record.Last.Position)
 	}
@@ -37,9 +35,4 @@ func (m *Machine) settleInheritance(v *View) {
 	if m.Inherits() && (v.Saved.Covers(m.marks.Inherits) || (m.survey.done && v.Saved.Noted > m.survey.height+1 && hasRoll)) {
 		m.marks.Inherits = signer.Holdings{}
 	}
-}
-
-// Trails reports that over a third of the stake is many blocks ahead of all that the node knows.
-func (m *Machine) Trails(v *View) bool {
-	return m.honestPeerAhead(v, v.Head.Height, v.Tempo.BlocksIn(readyWithin*time.Second))
 }

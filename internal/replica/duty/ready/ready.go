@@ -3,6 +3,8 @@
 package ready
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/store"
@@ -46,6 +48,9 @@ type Config struct {
 
 	// Kept is as in remote.Holding.
 	Kept func() chain.Height
+	// CompletesQuorum and Stuck are as in startup.View.
+	CompletesQuorum func() bool
+	Stuck           func() time.Duration
 	// Challenge is as in replica.Config.
 	Challenge chain.Hash
 	// Request signs a request and sends it to the anchor, and may lose it.

@@ -23,10 +23,10 @@ func (w *Watch) View() *startup.View {
 		Last: w.Signing.Record().Last, Lock: w.Signing.Record().Lock, Marks: w.Signing.Record().Marks,
 	}
 	if w.Tree.Role().Follows() {
-		v.Follows, v.Current = true, w.Tree.Current()
+		v.Follows, v.Current, v.CompletesQuorum = true, w.Tree.Current(), w.CompletesQuorum
 	}
 	v.Touched, v.Required = w.Tree.Renewed(), w.Anchor.Required()
-	v.PublishedAt, v.CheckpointFork = w.PublishedAt(), w.Anchor.Checkpoint().Fork
+	v.Stuck, v.CheckpointFork = w.Stuck(), w.Anchor.Checkpoint().Fork
 	if w.Start.Inherits() {
 		v.Saved = w.saved()
 	}

@@ -36,9 +36,12 @@ type clock struct {
 }
 
 // tick returns how long it has run since the last call.
-func (c *clock) tick(now chain.Time) time.Duration {
+func (c *clock) tick(now chain.Time, stands bool) time.Duration {
 	passed := max(min(now, c.countUntil).Sub(c.counted), 0)
 	c.counted = c.counted.Add(passed)
+	if stands {
+		return 0
+	}
 	c.waited += passed
 	return passed
 }

@@ -57,6 +57,7 @@ type Machine struct {
 	stale bool
 
 	clock    clock
+	heritage heritage
 	givenUp  map[chain.BatchRef]bool
 	timeouts int
 	// gaveUp is for the present Step.
@@ -75,7 +76,7 @@ func (m *Machine) Open() {
 	cfg := m.cfg
 	*m = Machine{
 		Dates: Dates{cfg.View, cfg.Book, cfg.Roster, cfg.Latest}, Demands: Demands{view: cfg.View, book: cfg.Book, roster: cfg.Roster},
-		cfg: cfg, view: cfg.View, book: cfg.Book, batches: holdings{cfg.View.Batches}, borrowing: m.borrowing,
+		cfg: cfg, view: cfg.View, book: cfg.Book, batches: holdings{cfg.View.Batches}, borrowing: m.borrowing, heritage: m.heritage,
 		stale: true, givenUp: map[chain.BatchRef]bool{},
 	}
 }
@@ -130,7 +131,7 @@ func (m *Machine) advance() {
 // countTime reads no status, so no peer can hurry it. A node that lacks the tip itself, or has it
 // by a loan that may yet be taken back, is still catching up, and has not begun to wait for orphans.
 func (m *Machine) countTime(now chain.Time) {
-	passed := m.clock.tick(now)
+	passed := m.clock.tick(now, m.awaitsHeritage())
 	if !m.batches.Holds(m.view.Head.Tip) || m.borrowing || (m.held > 0 && m.batches.lent(m.view.Head.Tip) && m.batches.lent(m.route.path[0])) {
 		return
 	}
