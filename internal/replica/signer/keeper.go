@@ -80,6 +80,9 @@ func (k *Keeper) sound() bool {
 
 // Lease ends any other node's.
 func (k *Keeper) Lease(now chain.Time, a Application) (grant Grant, err error) {
+	if !a.ChainID.IsZero() && a.ChainID != k.owner.ChainID {
+		return grant, fmt.Errorf("%w: the signer is on chain %s, and the node on %s; give both the same genesis.toml", ErrRefused, k.owner.ChainID, a.ChainID)
+	}
 	if err := k.admit(now, a); err != nil {
 		return grant, err
 	}

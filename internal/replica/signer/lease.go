@@ -43,7 +43,7 @@ func OpenLease(dir, memory disk.Dir, chainID chain.Hash, validator chain.Key, ca
 // Apply asks for the lease, and saves the record that comes with it. It may be repeated until it is granted.
 // The error is of the node's own disk, and Failure says why a lease was not granted.
 func (l *Lease) Apply(nonce chain.Hash, standby *Standby) (granted bool, err error) {
-	grant, failure := l.calls.Lease(Application{Copy: l.own.record, Witness: l.own.said, Nonce: nonce, Standby: standby})
+	grant, failure := l.calls.Lease(Application{ChainID: l.own.owner.ChainID, Copy: l.own.record, Witness: l.own.said, Nonce: nonce, Standby: standby})
 	if failure == nil {
 		l.own.rebooted = l.own.rebooted && grant.Record.Recovering
 		err = errors.Join(l.own.keepQuorum(grant.Quorum), l.own.save(grant.Record))

@@ -60,6 +60,8 @@ type Digests struct {
 
 // An Application is what a starting node shows for the lease.
 type Application struct {
+	// ChainID is zero from a node of the release before.
+	ChainID chain.Hash
 	Copy    Record
 	Witness Testimony
 	// Nonce must be new at every start.

@@ -20,7 +20,7 @@ func newContest(t *testing.T) *contest {
 	c.standbys = true
 	c.settle(t, c.nodes[0])
 	second := c.nodes[1]
-	c.holder, c.standby = c.nodes[0].lease, must.Get(OpenLease(second.dir, second.memory, chain.Hash{1}, key.Public(), c.pair))
+	c.holder, c.standby = c.nodes[0].lease, must.Get(OpenLease(second.dir, second.memory, genesis.ChainID(), key.Public(), c.pair))
 	return c
 }
 
@@ -61,5 +61,14 @@ func TestEachOustingDoublesTheWaitUntilAHolderWorks(t *testing.T) {
 	c.run(provenAfter, true, true)
 	if took := c.run(time.Hour, false, true); took != mendsWithin {
 		t.Errorf("after a holder that worked, the lease moved after %s", took)
+	}
+}
+
+func TestASignerRefusesANodeOfAnotherChain(t *testing.T) {
+	p := newPair(1, 1)
+	n := p.nodes[0]
+	lease := must.Get(OpenLease(n.dir, n.memory, chain.Hash{2}, key.Public(), p))
+	if must.Get(lease.Apply(p.unique(), nil)) || !errors.Is(lease.Failure(), ErrRefused) {
+		t.Errorf("the application gave %v", lease.Failure())
 	}
 }
