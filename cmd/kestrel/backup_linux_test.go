@@ -46,6 +46,8 @@ func TestABackupOfARunningMemberRestores(t *testing.T) {
 	if m.start(); m.entries() < before {
 		t.Errorf("the log had %d entries, and the backup has %d", before, m.entries())
 	}
+	// With no validator, it waits in its roll call, and still gives a status.
+	refuse(t, "no leader says", "group", "backup", "--home", backup, "--to", backup+"3", "--anchor", m.url)
 	if left := must.Get(os.ReadDir(filepath.Dir(backup))); len(left) != 1 {
 		t.Errorf("the backups that failed left %v", left)
 	}

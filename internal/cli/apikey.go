@@ -35,6 +35,9 @@ func (f apikeyFlags) Validate() error {
 
 // edit holds a lock, or one of two commands at once could bring back a key that the other has revoked.
 func (f apikeyFlags) edit(change func(*apikey.List) error) error {
+	if err := home.ActAsOwner(f.Home); err != nil {
+		return err
+	}
 	lock := flock.New(f.path() + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err

@@ -2,14 +2,15 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/base/wholefile"
@@ -56,8 +57,10 @@ func (c *groupBackup) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("no backup was made, since a copy of %s does not restore whole; try another member: %w", c.Home, err)
-	case log.Len() < published.Entries:
-		return fmt.Errorf("no backup was made, since %s is behind, with %d of the anchor's %d entries; try another member", c.Home, log.Len(), published.Entries)
+	case log.Len() < published.Len:
+		return fmt.Errorf("no backup was made, since %s is behind, with %d of the anchor's %d entries; try another member", c.Home, log.Len(), published.Len)
+	case published.Len > 0 && errors.Is(log.Agrees(published), anchor.ErrDiverged):
+		return fmt.Errorf("no backup was made, since %s has another history than the anchor; try another member", c.Home)
 	}
 	if err := errors.Join(os.Rename(draft, c.To), wholefile.SyncFolder(filepath.Dir(c.To))); err != nil {
 		return err
@@ -80,20 +83,26 @@ func isWithin(inner, outer string) bool {
 }
 
 // published returns once every member that votes has had the time to save what it gives.
-func (c *groupBackup) published(ctx context.Context, h *home.Anchor) (status remote.Status, err error) {
+func (c *groupBackup) published(ctx context.Context, h *home.Anchor) (head anchor.Head, err error) {
 	if c.Anchor == "" {
-		return status, nil
+		return head, nil
 	}
 	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	asking, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if status, err = client.Status(asking); err != nil {
-		return status, printable(err)
+	if status, err := client.Status(asking); err != nil {
+		return head, printable(err)
 	} else if status.ChainID != h.Genesis.ChainID() {
-		return status, fmt.Errorf("--anchor names the anchor of chain %s, and %s is of %s", status.ChainID, c.Home, h.Genesis.ChainID())
+		return head, fmt.Errorf("--anchor names the anchor of chain %s, and %s is of %s", status.ChainID, c.Home, h.Genesis.ChainID())
 	}
-	return status, wait.For(ctx, followerLag)
+	// Any member gives a status, though it is cut off. Only a leader that signs answers a challenge.
+	var challenge chain.Hash
+	_, _ = rand.Read(challenge[:]) // documented never to fail
+	if head, err = client.Head(asking, challenge); err != nil {
+		return head, fmt.Errorf("no backup was made, since no leader says what the anchor has published; without --anchor, the copy is only checked to be whole: %w", printable(err))
+	}
+	return head, wait.For(ctx, followerLag)
 }
 
 // restore opens a copy as its first start would, and then reads the old files too, which a start skips.

@@ -78,9 +78,13 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 	const advice = "check the stake, let new validators join before old ones leave, or pass --fragile"
 	for giveUp := time.Now().Add(newcomerPatience); ; {
 		var seen httpapi.Validators
-		if asked.get(ctx, "/v1/validators", &seen) != nil { // a node that is down must still be able to leave
-			if seen.Candidates, err = heardByAnchor(ctx, client, token, c.key); err != nil {
-				return fmt.Errorf("the node is down, and the anchor does not say who votes: %w; start the node, or pass --fragile", err)
+		// A node that is down must still be able to leave. One that sees no quorum to lose may only lack its links.
+		if isUp := asked.get(ctx, "/v1/validators", &seen) == nil; !isUp || !c.hasQuorum(asTheAnchorHasThem(seen.Candidates, set, c.seats)) {
+			seen.Candidates, err = heardByAnchor(ctx, client, token, c.key)
+			if err != nil && isUp && time.Now().Before(giveUp) && wait.For(ctx, 100*time.Millisecond) == nil {
+				continue
+			} else if err != nil {
+				return fmt.Errorf("the node is down or hears no quorum, and the anchor does not say who votes: %w; start the node, or pass --fragile", err)
 			}
 		}
 		candidates := asTheAnchorHasThem(seen.Candidates, set, c.seats)
@@ -169,6 +173,11 @@ func (c stakeChange) checkQuorum(mayVote, canVote []replica.Candidate) error {
 		return fmt.Errorf("only %d of a stake of %d would be voting, so blocks would stop", voting, after.Total())
 	}
 	return nil
+}
+
+func (c stakeChange) hasQuorum(candidates []replica.Candidate) bool {
+	before, _ := c.sets(candidates)
+	return before.IsQuorum(before.StakeOf(c.ableAmong(candidates)))
 }
 
 func (c stakeChange) ableAmong(candidates []replica.Candidate) func(chain.Key) bool {

@@ -41,6 +41,11 @@ type Instruction struct {
 // IsDeposit reports which.
 func (i Instruction) IsDeposit() bool { return i.exit == nil && i.force == nil }
 
+// IsLeftOpenBy reports that a closing lists the deposit as unsettled, so that only the payouts tell whether it was credited. The closing may be nil.
+func (i Instruction) IsLeftOpenBy(closing *anchor.Closing) bool {
+	return closing != nil && i.IsDeposit() && slices.Contains(closing.Movements, i.deposit)
+}
+
 // CheckDeposit checks all of a deposit that needs no log.
 func CheckDeposit(d api.Deposit) (Instruction, error) {
 	if err := d.Movement().Check(); err != nil {

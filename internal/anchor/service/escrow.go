@@ -21,6 +21,7 @@ const (
 
 var (
 	errUnconfirmed = retrySoon("no quorum of validators has saved the escrow's newest movements yet; send the same call again, which moves nothing twice")
+	errLeftOpen    = api.Refuse(api.CodeChainClosed, "the chain closed before this deposit was settled; once anyone has claimed, the list of payouts pays it back unless it was credited, so don't pay it back yourself")
 	errAlone       = api.Refuse(api.CodeNotReady, "the anchor signs alone, so its log may lack movements of the escrow; it takes none until a quorum is in touch")
 )
 
@@ -107,6 +108,8 @@ func (s *Service) tellConfirmed() {
 	calls, escrow := &s.turn.instructions, s.authority.Log().Escrow()
 	calls.unconfirmed = slices.DeleteFunc(calls.unconfirmed, func(c *instructed) bool {
 		switch logged, _ := escrow.SupplyAt(c.saw.Movements); {
+		case c.IsLeftOpenBy(escrow.Closing):
+			c.done(api.Claimed{}, errLeftOpen)
 		case logged == c.saw && escrow.Confirmed >= c.saw.Movements && (!c.result.Logged || s.isSaved(c.grounds)):
 			c.done(c.result.Claimed, c.result.Err)
 		case s.clock.since(c.since) > confirmPatience:

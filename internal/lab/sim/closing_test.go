@@ -3,8 +3,14 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // playClosable leaves the group as the script does, since a closed chain's need not mend.
@@ -130,5 +136,19 @@ func TestAClosingThatIsLoggedAgainKeepsItsBlockFinal(t *testing.T) {
 		w.within(wholeLimit, "the closing's block is final at every node", func() bool {
 			return !slices.ContainsFunc(w.nodesWhere(isMember), func(n *node) bool { return statusOf(n).FinalHeight != last.Height })
 		})
+	})
+}
+
+func TestAClosedChainConfirmsNoDepositThatItPaysBack(t *testing.T) {
+	t.Parallel()
+	playClosable(t, 1, 1, func(w *world, _ *anchorGroup) {
+		w.endChain(ending{death: "no movement settles"})
+		unsettled := w.anchor.authority.Log().Closing().Movements
+		m := unsettled[slices.IndexFunc(unsettled, func(m chain.Movement) bool { return m.Kind == chain.MovementDeposit })]
+		var answers []error
+		repeat := must.Get(authority.CheckDeposit(api.Deposit{ID: m.ID, To: m.To, Amount: m.Amount, Reference: m.Reference, Placed: m.Placed}))
+		w.instruct(repeat, func(_ api.Claimed, err error) { answers = append(answers, err) })
+		w.within(commitLimit, "the repeat is answered", func() bool { return len(answers) > 0 })
+		w.expect(strings.Contains(fmt.Sprint(answers[0]), "before this deposit was settled"), "the repeat gets %v", answers[0])
 	})
 }

@@ -141,7 +141,7 @@ func (m *Mesh) hearHello(l *link) error {
 	if err := binary.Read(l.conn, binary.BigEndian, &h); err != nil {
 		return fmt.Errorf("no hello from the peer: %w", err)
 	}
-	l.boot, l.succeeds = h.Boot, h.Verdict&succeeds != 0
+	l.boot, l.hasLink, l.succeeds = h.Boot, h.Linked == m.boot, h.Verdict&succeeds != 0
 	h.Verdict &^= succeeds
 	switch {
 	case h.ChainID != m.config.ChainID:

@@ -45,6 +45,8 @@ type link struct {
 	socket *joiningConn
 	peer   chain.Key
 	boot   bootID
+	// hasLink says that the peer still heard this process by another link, when it said hello.
+	hasLink bool
 	// own is this end. succeeds is as in an identity, of the other end.
 	own      *identity
 	succeeds bool

@@ -120,7 +120,7 @@ func (m *Mesh) install(l *link, began time.Time) error {
 		m.dropLocked(displaced, errDisplaced)
 	}
 	if old := m.links[l.peer]; old != nil {
-		if m.decides(l.peer) && old.boot == l.boot && began.Sub(old.opened) < crossingWindow {
+		if m.decides(l.peer) && old.boot == l.boot && (l.hasLink || began.Sub(old.opened) < crossingWindow) {
 			return errDuplicate
 		}
 		m.dropLocked(old, errReplaced)
