@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/pace"
 )
 
 const (
@@ -45,9 +46,9 @@ func (f drasticFlag) checkMildThroughout(rules api.Rules, set chain.Settings) er
 
 // checkPace leaves out the other rules, or the repair of a mistake that is still to come would count as a leap.
 func (f drasticFlag) checkPace(coming, set chain.Settings) error {
-	pace := maps.Clone(set)
-	maps.DeleteFunc(pace, func(name, _ string) bool { return name != "epoch" && name != "block_interval" })
-	return f.checkMild(coming, pace)
+	timing := maps.Clone(set)
+	maps.DeleteFunc(timing, func(name, _ string) bool { return name != "epoch" && name != "block_interval" })
+	return f.checkMild(coming, timing)
 }
 
 func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
@@ -72,7 +73,7 @@ func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
 		danger = fmt.Sprintf("order_table would fall from %d to %d, so orders could be too old as soon as they are signed", before.OrderTable, after.OrderTable)
 	case after.MaxValidators < min(before.MaxValidators, leastSturdySet):
 		danger = fmt.Sprintf("max_validators of %d lets one validator stop the chain", after.MaxValidators)
-	case after.Epoch < leastBlocksPerEpoch*after.BlockInterval && (after.Epoch < before.Epoch || after.BlockInterval > before.BlockInterval):
+	case after.Epoch < leastBlocksPerEpoch*pace.Idle(after.BlockInterval) && (after.Epoch < before.Epoch || after.BlockInterval > before.BlockInterval):
 		danger = fmt.Sprintf("with an epoch of %s and a block_interval of %s, any registration could bring a reset", after.Epoch, after.BlockInterval)
 	case after.CloseAfter != before.CloseAfter && after.CloseAfter != 0 && after.CloseAfter < leastSafeCloseAfter:
 		danger = fmt.Sprintf("with a close_after of %s, an outage could end the chain for good before anyone can mend it", after.CloseAfter)

@@ -37,3 +37,12 @@ func TestAChangeCanBeDrasticBesideOneThatIsToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochMustHoldFourIdleBlocks(t *testing.T) {
+	inForce := (&chain.Genesis{Epoch: time.Minute, BlockInterval: 100 * time.Millisecond}).Rules().Settings()
+	for epoch, drastic := range map[string]bool{"1s": true, "4s": false} {
+		if err := (drasticFlag{}).checkMild(inForce, chain.Settings{"epoch": epoch}); (err != nil) != drastic {
+			t.Errorf("an epoch of %s: %v", epoch, err)
+		}
+	}
+}
