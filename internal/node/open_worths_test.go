@@ -1,0 +1,68 @@
+//go:build faults
+
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
+	"harbor.example/kestrel/tx/trie"
+	"harbor.example/kestrel/tx/txtest"
+)
+
+// An unsigner saves the time of signing, since a store checks no signatures.
+type unsigner struct{ chain.Signer }
+
+func (unsigner) Sign(chain.Hash) chain.Signature { return chain.Signature{1} }
+
+// A ledger that refused so many holds would do right too.
+func TestOpenOneAccountsHoldsCutAClosedChainsProofsShort(t *testing.T) {
+	const wallets, holds = 10, 76_000
+	anchor, places := testnet.OnOwnAddresses(1, false)
+	rules := testnet.Rules{Wallets: wallets, Family: keys.DevnetFamily, Epoch: time.Minute, BlockInterval: time.Second, MaxBatch: 1 << 16, Stakes: testnet.Stakes(1, false)}
+	dir := t.TempDir()
+	must.Pass(t, must.Get(testnet.NewPlan(rules, anchor, places)).WriteAll(dir, home.DefaultConfig()))
+	h := must.Get(home.LoadNode(testnet.NodeHome(dir, 0)))
+	folder := must.Get(disk.OS(filepath.Join(h.Path(home.DataDir), storeDir)))
+	books := must.Get(store.Open(folder, h.Genesis, func() (io.ReadCloser, error) { return h.OpenAccounts() }, store.Options{}))
+	books.AllowTransactions(true)
+
+	var holders []tx.Keyholder
+	for i := range 8 {
+		holders = append(holders, tx.Keyholder{Scheme: tx.Ed25519, Key: keys.TestWallet("holder", i).Public()})
+	}
+	now, all := h.Genesis.Time, make([]chain.Payment, holds)
+	hold := tx.Grant{Keyholders: must.Get(tx.NewKeyholders(1, holders...)), End: now.Seconds() + 86400, Amount: 5}
+	payer := txtest.Payer{Chain: h.Genesis.ChainID(), Signer: unsigner{keys.TestWallet(keys.DevnetFamily, 2)}}
+	for i := range all {
+		all[i] = payer.One(payer.Envelope(fmt.Sprint("hold-", i), now.Seconds()), tx.Step{Grant: &hold}).Handle()
+	}
+	last := h.Genesis.Header()
+	for some := range slices.Chunk(all, 4000) {
+		last.Height, last.Tip = last.Height+1, must.Get(books.Build(last.Tip, now, some, rules.MaxBatch)).Header.Ref()
+	}
+	must.Pass(t, books.Close())
+
+	proved := 0
+	wrong := ProveWorths(h, last, nil, func(*tx.Worth) error { proved++; return nil })
+	if wrong != nil && !errors.Is(wrong, trie.ErrTooLarge) {
+		t.Fatal(wrong)
+	} else if proved < wallets {
+		wrong = fmt.Errorf("%d of %d wallets have a proof: %w", proved, wallets, wrong)
+	}
+	openbug.Expect(t, wrong)
+}
