@@ -29,7 +29,7 @@ func TestOpenARescueSeatsKeysThatCannotVote(t *testing.T) {
 	l.unable = []int{0, 1}
 	l.running(chain.DefaultSuspendAfter+time.Minute, 0, 9)
 	l.want(0, anchor.Unable, 0, 1)
-	l.halted(time.Minute, 0, 6)
+	l.halted(30*time.Second, 0, 6)
 	openbug.Expect(t, l.lacksVoters(2, 6))
 }
 

@@ -31,6 +31,8 @@ type anchorGroup struct {
 	// laterKeys are in every member's home, and rings are those of the mirror and of each process so far.
 	laterKeys []chain.Signer
 	rings     []*keyring.Ring
+	// listenFor is as in service.Config, for each start from now on.
+	listenFor time.Duration
 }
 
 // An anchorMember is a machine of the group.
@@ -167,7 +169,7 @@ func (m *anchorMember) start() {
 	life, log, ring := new(memberLife), w.loggerOf(m), m.g.newRing()
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Keys: ring, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
+		Genesis: w.genesis, Keys: ring, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone, ListenFor: m.g.listenFor,
 		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.date}, Log: log,
 		Memory:  service.Memory{Dirs: []disk.Dir{m.memory}, Name: "reset"},
 		Members: func() []group.MemberStatus { return life.raft.Status().Members },

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -46,4 +47,20 @@ func TestOpenARemovalHaltsAChainThatThenNeedsAFullDisk(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// Just after a rescue, one of the validators that are left reboots and another is cut off. The suspended are back by then.
+func TestOpenASecondLossJustAfterARescueMissesTheTenSeconds(t *testing.T) {
+	t.Parallel()
+	saved := must.Get(ReadPlan("testdata/open/seed-7042-outages-signers.toml"))
+	for variation := range uint64(6) {
+		if v := saved.Replay(variation).Violation; v != nil {
+			if v.Check != checkCommits && v.Check != checkPayments {
+				t.Fatalf("variation %d: %.600v", variation, v.Error())
+			}
+			openbug.Expect(t, fmt.Errorf("variation %d: %.100v", variation, v.Error()))
+			return
+		}
+	}
+	openbug.Expect(t, nil)
 }

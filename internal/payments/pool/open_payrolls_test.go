@@ -15,7 +15,7 @@ import (
 func TestOpenAPayrollOpensAccountsPastTheRation(t *testing.T) {
 	const seconds = 5
 	r := newOrderRig(t, roomy)
-	allowed := openingBurst + seconds*int(r.Store.HeadRules().NewAccounts) + chain.MaxRoom
+	allowed := openingBurst + seconds*r.Store.HeadRules().NewAccounts + chain.MaxRoom
 	rows := make([]tx.Transfer, allowed+10_000)
 	for i := range rows {
 		rows[i] = tx.Transfer{To: key(1 + i), Amount: 1}
