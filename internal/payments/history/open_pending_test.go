@@ -26,7 +26,7 @@ func (s *judgingStore) FinalStandings(n int, payment func(int) *chain.Payment) [
 
 // With tens of thousands this outlasts a block. The history then trails the ledger, and balances are refused.
 func TestOpenEveryFinalBlockJudgesEveryWaitingTransactionAgain(t *testing.T) {
-	const waiting, blocks = 1000, 10
+	const waiting, blocks = 5000, 10
 	c := historytest.New(3, start)
 	store := &judgingStore{Store: c.Store}
 	c.WrappedStore = store
