@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -25,26 +26,30 @@ var columns = []string{
 	"amount", "fee", "fee_account", "held", "freed", "reference", "whole_reference",
 }
 
-// longestTry gives up on a server that has gone silent. A page takes well under a second.
-const longestTry = time.Minute
+const (
+	// longestTry gives up on a server that has gone silent. A page takes well under a second.
+	longestTry = time.Minute
+	// longestConnect is for each address, so that a silent primary leaves time for its standby.
+	longestConnect = 5 * time.Second
+	// begin has the server give up on a silent export within that minute too, since the next run needs its lock.
+	// Only the keep-alives end a wait for the rows of a copy.
+	begin = `begin; set local idle_in_transaction_session_timeout = '45s';
+		set local tcp_keepalives_idle = 10; set local tcp_keepalives_interval = 5; set local tcp_keepalives_count = 4`
+)
 
 var errOvertaken = errors.New("its cursor has moved, so another export is writing to it, or it was restored; run the export again to go on from there")
 
 // A Database is a sink in PostgreSQL. Each page and its cursor are one transaction.
 type Database struct {
-	config *pgx.ConnConfig
-	conn   *pgx.Conn
-	place  Place
-	log    *slog.Logger
+	url   string
+	conn  *pgx.Conn
+	place Place
+	log   *slog.Logger
 }
 
 // OpenDatabase connects as libpq would, and makes the tables if need be. The log is warned while a later connection fails.
 func OpenDatabase(ctx context.Context, url string, chainID chain.Hash, start Start, log *slog.Logger) (*Database, error) {
-	config, err := pgx.ParseConfig(url)
-	if err != nil { // its text may hold the password
-		return nil, errors.New("want a URL such as postgres://USER@HOST/DATABASE, whose files and parameters are sound")
-	}
-	d := &Database{config: config, log: log}
+	d := &Database{url: url, log: log}
 	if err := d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error { return d.load(ctx, tx, chainID, start) }); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -55,11 +60,21 @@ func (d *Database) transact(ctx context.Context, run func(context.Context, pgx.T
 	ctx, cancel := context.WithTimeout(ctx, longestTry)
 	defer cancel()
 	if d.conn == nil || d.conn.IsClosed() {
-		if d.conn, err = pgx.ConnectConfig(ctx, d.config); err != nil {
+		if d.conn, err = connect(ctx, d.url); err != nil {
 			return err
 		}
 	}
-	return pgx.BeginFunc(ctx, d.conn, func(tx pgx.Tx) error { return run(ctx, tx) })
+	return pgx.BeginTxFunc(ctx, d.conn, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error { return run(ctx, tx) })
+}
+
+// connect reads the URL's certificates and password file afresh, and leaves nothing in the session, which a pooler may share.
+func connect(ctx context.Context, url string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil { // its text may hold the password
+		return nil, errors.New("want a URL such as postgres://USER@HOST/DATABASE, whose files and parameters are sound")
+	}
+	config.ConnectTimeout, config.DefaultQueryExecMode = cmp.Or(config.ConnectTimeout, longestConnect), pgx.QueryExecModeDescribeExec
+	return pgx.ConnectConfig(ctx, config)
 }
 
 func (d *Database) load(ctx context.Context, tx pgx.Tx, chainID chain.Hash, start Start) error {

@@ -1,8 +1,12 @@
 package export_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -58,6 +62,44 @@ type warnings func()
 func (w warnings) Write(line []byte) (int, error) {
 	w()
 	return len(line), nil
+}
+
+func TestEachTryConnectsAfreshWithADeadlineAtBothEnds(t *testing.T) {
+	t.Parallel()
+	s, db := newStory(), startPostgres(t)
+	silent := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	services := filepath.Join(t.TempDir(), "services")
+	name := func(hosts string) {
+		must.Pass(t, os.WriteFile(services, fmt.Appendf(nil, "[books]\nuser=kestrel\ndbname=postgres\n%s\n", hosts), 0o600))
+	}
+	name("host=" + db.dir)
+	warnedTwice, stop := context.WithCancel(t.Context())
+	defer stop()
+	warned := 0
+	sink := must.Get(export.OpenDatabase(t.Context(), "service=books servicefile="+services, testChain, fromStart, slog.New(slog.NewTextHandler(warnings(func() {
+		if warned++; warned == 2 {
+			stop()
+		}
+	}), nil))))
+	defer sink.Close()
+
+	// The new primary is behind a host that never answers, and only the file says so.
+	db.crash()
+	standby := &postgres{t: t, bin: db.bin, dir: db.dir + "-standby"}
+	must.Pass(t, os.Rename(db.dir, standby.dir))
+	standby.url = "postgres://kestrel@/postgres?host=" + standby.dir
+	t.Cleanup(func() { standby.crash(); os.RemoveAll(standby.dir) })
+	standby.start()
+	standby.query(`create table seen (statements bigint, idle text);
+		create function look() returns trigger language plpgsql as $$ begin
+			insert into seen select count(*), current_setting('idle_in_transaction_session_timeout') from pg_prepared_statements; return null; end $$;
+		create trigger look after insert on kestrel_postings execute function look()`)
+	name(fmt.Sprintf("host=127.0.0.1,%s\nport=%d,5432", standby.dir, silent.Addr().(*net.TCPAddr).Port))
+	must.Pass(t, sink.Take(warnedTwice, s.page(0, 10)))
+	if got := standby.query("select * from seen"); got != "0,45s" {
+		t.Errorf("the session's named statements, and its limit on silence, are %s", got)
+	}
 }
 
 func TestADatabaseHasEachPostingOnce(t *testing.T) {
