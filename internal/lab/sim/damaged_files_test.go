@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +138,30 @@ func TestANodeFetchesWhatAllItsFilesOfOneKindHaveLost(t *testing.T) {
 				w.awaitWholeHistory(n, paid, "harm to all of "+strings.Join(kinds, " and "))
 			})
 		}
+	})
+}
+
+// With its only file of batches gone, the store sees no damage.
+func TestANodeThatSkipsToASnapshotFetchesTheHistoryThatItHadLost(t *testing.T) {
+	t.Parallel()
+	play(t, 2, keepsAllHistory, func(w *world) {
+		n, paid := w.nodes[1], w.makeHistory()
+		had := n.process.store.NewestSnapshot()
+		n.kill()
+		n.harmFiles("deleted", func(name string) bool { return strings.HasPrefix(name, "batches-") })
+		w.within(time.Minute, "the peers take two snapshots", func() bool { return w.nodes[0].process.store.NewestSnapshot() > had+8 })
+		installed := w.counts["snapshot installed"]
+		skipped := func() bool { return w.counts["snapshot installed"] > installed }
+		w.plan.mayPrune = func() uint64 { // until then it is no archive, which would not skip
+			if skipped() {
+				return 0
+			}
+			return math.MaxUint64
+		}
+		w.drop(func(_, to *node, m *wire.Message) bool { return to == n && m.Batch != nil && !skipped() }) // or the replay may win
+		n.start()
+		w.within(time.Minute, "it skips", skipped)
+		w.awaitWholeHistory(n, paid, "a skip")
 	})
 }
 

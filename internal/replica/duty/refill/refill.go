@@ -60,10 +60,15 @@ func (f *Filler) Survey() error {
 	start, stored := f.history().Start(f.Store.Base()), f.Store.Stored()
 	_, hasBlocks := f.Chain.Block(start.Height - 1)
 	damaged := f.BlockLog.HasGaps() || len(f.Store.Repairs()) > 0
-	if damaged && len(stored) > 0 {
-		f.replaces = stored[len(stored)-1].Seq + chainstate.Quickest(f.BlockInterval()).In(time.Duration(f.SnapshotEvery)*time.Second)
-	}
 	saved, found := readFloor(f.Dir, f.ChainID)
+	// The store notices a missing file only by its neighbours, but the floor says where history reached.
+	if damaged || (found && start.Height > 0 && start.Tip.Seq >= saved.seq && !f.Store.HasBody(start.Tip.ID)) {
+		had := f.Store.Base().Tip.Seq
+		if len(stored) > 0 {
+			had = max(had, stored[len(stored)-1].Seq)
+		}
+		f.replaces = had + 2*chainstate.Quickest(f.BlockInterval()).In(time.Duration(f.SnapshotEvery)*time.Second)
+	}
 	oldest := slices.IndexFunc(stored, func(b chain.BatchHeader) bool { return f.Store.HasBody(b.ID()) })
 	switch {
 	case found:
