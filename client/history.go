@@ -56,8 +56,11 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known node
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
-	if q.Reference != nil {
-		values.Set("reference", strconv.FormatUint(*q.Reference, 10))
+	if reference := q.reference(); reference != nil {
+		values.Set("reference", chain.Hash(*reference).String())
+		if short, fits := reference.Short(); fits { // which the release before reads too
+			values.Set("reference", strconv.FormatUint(short, 10))
+		}
 	}
 	for name, at := range map[string]chain.Time{"since": q.Since, "until": q.Until} {
 		if at != 0 {

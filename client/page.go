@@ -23,6 +23,8 @@ type Query struct {
 	Since, Until chain.Time
 	// Reference, unless it is nil, keeps to the payments that have it. A page may be empty though there is More.
 	Reference *uint64
+	// WholeReference is Reference for one of any length.
+	WholeReference *tx.Reference
 	// Limit is from 1 to 1,000. The default is 100.
 	Limit int
 
@@ -70,7 +72,15 @@ func (q Query) wants(p *chain.Payment) bool {
 		posting, isPosting := tx.ReadPosting(p)
 		return isPosting && posting.Account == q.Account
 	}
-	return (p.From == q.Account || p.To == q.Account) && (q.Reference == nil || p.Reference == *q.Reference)
+	reference := q.reference()
+	return (p.From == q.Account || p.To == q.Account) && (reference == nil || tx.ReferenceOf(p) == *reference)
+}
+
+func (q Query) reference() *tx.Reference {
+	if q.WholeReference == nil && q.Reference != nil {
+		return new(tx.ShortReference(*q.Reference))
+	}
+	return q.WholeReference
 }
 
 func (q Query) firmness() Firmness {

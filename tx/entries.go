@@ -233,6 +233,14 @@ func CheckBound(entry *chain.Payment) error {
 	return nil
 }
 
+// ReferenceOf returns the whole reference of a plain payment or a transfer. An entry's own field has 0 for a long one.
+func ReferenceOf(entry *chain.Payment) Reference {
+	if entry.IsTransfer() {
+		return Reference(entry.Signature[:])
+	}
+	return ShortReference(entry.Reference)
+}
+
 // Made reports whether the entry that lies so many places after the transaction's lead holds a transfer.
 func (t *Signed) Made(p Paid, afterLead int) bool {
 	i := afterLead - (t.Entries() - len(t.step.Transfers))

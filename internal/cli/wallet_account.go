@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 type walletBalanceCommand struct {
@@ -78,7 +79,7 @@ type walletHistoryCommand struct {
 	Oldest    bool          `help:"List the oldest first."`
 	Limit     uint16        `default:"20" help:"Payments on a page, at most 1000."`
 	Cursor    string        `help:"Go on from an earlier page."`
-	Reference *uint64       `help:"List only payments with this reference."`
+	Reference *reference    `help:"List only payments with this reference: a number, or 32 bytes in hex."`
 	statementFlags
 	walletFlags
 	chainFlags
@@ -97,7 +98,7 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 			return c.export(ctx, nodes, address)
 		}
 		page, err := firstMatches(ctx, nodes, client.Query{
-			Account: address, Reference: c.Reference, Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
+			Account: address, WholeReference: (*tx.Reference)(c.Reference), Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
 			Since: cmp.Or(c.From, &span{}).start, Until: cmp.Or(c.To, &span{}).end,
 		})
 		if err != nil {
@@ -127,7 +128,7 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 
 func (c *walletHistoryCommand) filters() (words string) {
 	if c.Reference != nil {
-		words = fmt.Sprint(" with the reference ", *c.Reference)
+		words = fmt.Sprint(" with the reference ", c.Reference.inWords())
 	}
 	if c.From != nil || c.To != nil {
 		words += " in that period"
@@ -139,7 +140,7 @@ func (c *walletHistoryCommand) filters() (words string) {
 func firstMatches(ctx context.Context, nodes *client.Client, q client.Query) (client.Page, error) {
 	for {
 		page, err := nodes.History(ctx, q)
-		if err != nil || q.Reference == nil || !page.More || len(page.Outcomes)+len(page.Reverted) > 0 {
+		if err != nil || q.WholeReference == nil || !page.More || len(page.Outcomes)+len(page.Reverted) > 0 {
 			return page, err
 		}
 		q.Cursor = page.Next

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -86,9 +87,9 @@ func (rd *reader) getAccountPayments(c *call) error {
 	}
 	list := rd.past.PaymentsIn
 	if c.parameters.Has("reference") {
-		reference, err := strconv.ParseUint(c.query("reference"), 10, 64)
+		reference, err := parseReference(c.query("reference"))
 		if err != nil {
-			return api.Refuse(api.CodeBadRequest, "reference must be a whole number from 0 to 2^64-1 in decimal digits, not %.40q", c.query("reference"))
+			return err
 		}
 		list = func(p archive.Period, q history.Query) (api.AccountHistory, error) {
 			return rd.past.WithReference(reference, p, q)
@@ -106,6 +107,15 @@ func (rd *reader) getAccountPayments(c *call) error {
 			return page, err
 		})
 	})
+}
+
+func parseReference(text string) (reference tx.Reference, _ error) {
+	if reference.UnmarshalText([]byte(strings.ToLower(text))) == nil {
+		return reference, nil
+	} else if short, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return tx.ShortReference(short), nil
+	}
+	return reference, api.Refuse(api.CodeBadRequest, "reference must be a whole number from 0 to 2^64-1 in decimal digits, or 64 hex digits, not %.70q", text)
 }
 
 // cursorOf returns a call's cursor. The chain's start is one like any other, so a node that lacks the first blocks refuses it.

@@ -279,7 +279,7 @@ paths:
           in: query
           description: "2 says that the caller knows that fees can change. Without it, a page in which the account paid a fee other than that of genesis, or a page of a later fee account, gets 422 `version_needed`. 3 says that it also knows postings. Without that or `sent`, so does a newest-first page that passes one of the account's."
           schema: {type: integer, minimum: 1, maximum: 3, default: 1}
-        - {name: reference, in: query, description: "Only payments with this reference. One call searches up to 10,000 of the account's, so go on while `more` is true.", schema: {type: string}}
+        - {name: reference, in: query, description: "Only payments with this reference, as a number or in 64 hex digits. One call searches up to 10,000 of the account's, so go on while `more` is true.", schema: {type: string}}
         - {name: sent, in: query, description: Only the account's own payments., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Failed"
       responses:

@@ -331,6 +331,11 @@ func TestEveryTransferIsListedOnceAsAPaymentThatHasPaid(t *testing.T) {
 			t.Errorf("%s has %+v", path, rows)
 		}
 	}
+	for reference, count := range map[string]int{"0": 0, "42": 2, chain.Hash(long.Reference).String(): 1} {
+		if rows := get[api.AccountHistory](n, n.accountPath(0, "payments?reference="+reference)).Payments; len(rows) != count {
+			t.Errorf("the reference %s finds %+v", reference, rows)
+		}
+	}
 	var kinds []any
 	rows := get[struct{ Payments []map[string]any }](n, fmt.Sprint("/v1/batches/", batch.Header.ID())).Payments
 	for _, row := range rows {
