@@ -55,7 +55,10 @@ func openDoorwayOf(t *testing.T, limits *Server, need Need, proxies ...string) *
 	go func() {
 		served <- d.server.Serve(t.Context(), plain, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.WriteString(w, string(ClientOf(r).Source))
-			if r.URL.Path == "/hold" {
+			switch r.URL.Path {
+			case "/echo":
+				_, _ = io.Copy(w, r.Body)
+			case "/hold":
 				_ = http.NewResponseController(w).Flush()
 				<-r.Context().Done()
 			}

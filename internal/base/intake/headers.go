@@ -11,6 +11,9 @@ import (
 const (
 	// mostHeaders bounds what a call holds, since a field of five bytes takes about a hundred in memory.
 	mostHeaders = 100
+	// Over HTTP/2 a header that net/http won't decode ends all calls of its connection, which a proxy may share.
+	// So it decodes as much as proxies pass, and guard refuses what is over mostHeaderBytes.
+	mostHeaderBytes, mostDecoded = 16 << 10, 64 << 10
 	// net/http fills a buffer of readBuffer bytes. What comes with the end of one request is parsed uncounted
 	// as the next one's header, so it is given only readAhead at a time. A large body bypasses that buffer.
 	readBuffer, readAhead = 4096, 1024
@@ -18,12 +21,12 @@ const (
 	http2Start = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 )
 
-// A headerConn ends a header that has too many lines. net/http would parse and hold them all before any handler could refuse it.
+// A headerConn ends a header that has too many lines or bytes. net/http would parse and hold them all before any handler could refuse it.
 type headerConn struct {
 	net.Conn
 	// inCall says that the header has ended, and cut that it was made to.
 	inCall, cut atomic.Bool
-	lines       atomic.Int32
+	lines, size atomic.Int32
 	// start is the first few bytes, which tell HTTP/2. That has no lines, and net/http bounds its fields.
 	start []byte
 }
@@ -40,17 +43,19 @@ func (c *headerConn) Read(buf []byte) (int, error) {
 		return c.Conn.Read(buf)
 	}
 	// The request's own line and Host are not among its fields.
-	if c.lines.Load() > mostHeaders+2 {
+	if c.lines.Load() > mostHeaders+2 || c.size.Load() > mostHeaderBytes+readBuffer {
 		c.cut.Store(true)
 		return copy(buf, "x:\n\n"), nil // this completes a name, a value or an empty line
 	}
 	n, err := c.Conn.Read(buf)
 	c.start = append(c.start, buf[:min(n, len(http2Start)-len(c.start))]...)
 	c.lines.Add(int32(bytes.Count(buf[:n], []byte{'\n'})))
+	c.size.Add(int32(n))
 	return n, err
 }
 
 func (c *headerConn) awaitHeader() {
+	c.size.Store(0)
 	c.lines.Store(0)
 	c.inCall.Store(false)
 }
@@ -73,11 +78,13 @@ func (l headerListener) Accept() (net.Conn, error) {
 	return &headerConn{Conn: conn}, nil
 }
 
-func countFields(header http.Header) (count int) {
-	for _, values := range header {
-		count += len(values)
+func measureHeader(r *http.Request) (fields, size int) {
+	for name, values := range r.Header {
+		for _, value := range values {
+			fields, size = fields+1, size+len(name)+len(value)
+		}
 	}
-	return count
+	return fields, size + len(r.RequestURI)
 }
 
 // withoutTrailer lets go of the fields that are declared for, or come after, a chunked body. No call reads them.

@@ -69,6 +69,7 @@ func TestNoFormOfHeaderHoldsMuchMemory(t *testing.T) {
 	const get, chunked = "GET / HTTP/1.1\r\nHost: node\r\n", "POST /wait HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n"
 	for name, request := range map[string]string{
 		"fields that never end":    get + numbered("x%x:\r\n", 2000),
+		"a field that never ends":  get + "x: " + strings.Repeat("a", mostDecoded-1000),
 		"behind another request":   get + "\r\n" + get + numbered("%x:\n", 800),
 		"fields after the body":    chunked + "\r\n0\r\n" + numbered("%x:\n", 800) + "\r\n\r\n",
 		"fields that are declared": chunked + "Trailer: " + numbered("%x,", 3000) + "\r\n\r\n",

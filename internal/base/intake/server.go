@@ -76,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		ReadTimeout:       s.ReadTimeout,
 		WriteTimeout:      s.WriteTimeout,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
+		MaxHeaderBytes:    mostDecoded,
 		Protocols:         protocols(),
 		HTTP2:             &http2,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
@@ -173,9 +173,15 @@ func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 			defer end()
 			l = r.Context().Value(linkKey{}).(*link)
 		}
-		if l.conn.cut.Load() || countFields(r.Header) > mostHeaders {
-			w.Header().Set("Connection", "close")
-			api.Refuse(api.CodeTooLarge, "the request has over %d header fields", mostHeaders).Send(w, api.StatusOf[api.CodeTooLarge])
+		if fields, size := measureHeader(r); l.conn.cut.Load() || fields > mostHeaders || size > mostHeaderBytes {
+			if r.ProtoMajor == 1 {
+				w.Header().Set("Connection", "close")
+			}
+			status := api.StatusOf[api.CodeTooLarge]
+			if size > mostHeaderBytes {
+				status = http.StatusRequestHeaderFieldsTooLarge
+			}
+			api.Refuse(api.CodeTooLarge, "the request's header has over %d fields or %d KiB", mostHeaders, mostHeaderBytes>>10).Send(w, status)
 			return
 		}
 		if !s.pass(w, r, l) {

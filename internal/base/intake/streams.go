@@ -22,7 +22,7 @@ func protocols() *http.Protocols {
 func (s *Server) openStream(w http.ResponseWriter, r *http.Request, carrier *link) (_ *http.Request, end func()) {
 	l := &link{server: s, conn: carrier.conn, source: carrier.source, proxy: carrier.proxy, stream: true}
 	ctx := s.enter(r.Context(), l)
-	if r.Method != http.MethodPost {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions {
 		r.Body.Close() // or the server would keep what nothing reads
 	}
 	interrupted := make(chan struct{})

@@ -67,6 +67,31 @@ func TestStreamsOfOneConnectionKeepTheirOwnKeys(t *testing.T) {
 	}
 }
 
+func TestBothProtocolsTakeTheSameCalls(t *testing.T) {
+	for _, protocol := range []int{1, 2} {
+		d := openDoorway(t, NeedNone)
+		if protocol == 2 {
+			d.overOneConnection()
+		}
+		call := func(method string, cookie int) (int, string) {
+			request := must.Get(http.NewRequestWithContext(t.Context(), method, "https://"+d.secure+"/echo", strings.NewReader(" sent it")))
+			request.Header.Set("Cookie", strings.Repeat("a", cookie))
+			answer, err := d.client.Do(request)
+			must.Pass(t, err)
+			defer answer.Body.Close()
+			return answer.StatusCode, string(must.Get(io.ReadAll(answer.Body)))
+		}
+		if status, said := call(http.MethodPost, 24_000); status != http.StatusRequestHeaderFieldsTooLarge || !strings.Contains(said, "16 KiB") {
+			t.Errorf("over HTTP/%d a long header gets %d: %s", protocol, status, said)
+		}
+		for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+			if _, said := call(method, 16_000); said != "127.0.0.1 sent it" {
+				t.Errorf("over HTTP/%d a %s gets %q", protocol, method, said)
+			}
+		}
+	}
+}
+
 func TestFramesAreNotTakenForLinesOfAHeader(t *testing.T) {
 	const settings, ping = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x00\n\n\n\n\n\n\n\n"
 	conn := must.Get(net.Dial("tcp", openDoorway(t, NeedNone).plain))

@@ -23,6 +23,9 @@ const jsonType = "application/json"
 // smallAnswer is the most that goes out in one write, and so holds no memory for a slow reader.
 const smallAnswer = 16 << 10
 
+// A reader has writeTimeout for each bytesPerTimeout of an answer. A slow one still gives way when downloads run short.
+const bytesPerTimeout = 1 << 20
+
 // A call is one request and its answer.
 type call struct {
 	w          http.ResponseWriter
@@ -77,9 +80,14 @@ func (c *call) send(contentType string, body []byte) error {
 		}
 		defer hold.Release()
 	}
+	if pieces := len(body) / bytesPerTimeout; pieces > 0 && c.r.Context().Err() == nil {
+		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(time.Duration(pieces+1) * writeTimeout)) // fails only if the write will
+	}
 	c.tellCoverage()
 	c.w.Header().Set("Content-Type", contentType)
-	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if c.r.ProtoMajor == 1 { // over HTTP/2 the stream ends in a frame of its own, for which HAProxy would hold back an answer with a length
+		c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	}
 	c.w.WriteHeader(c.status)
 	_, _ = c.w.Write(body) // a client that left needs no telling
 	return nil

@@ -129,6 +129,20 @@ func TestUnreadAnswersShutNobodyOut(t *testing.T) {
 	}
 }
 
+func TestALongAnswerSuitsSlowLinksAndProxies(t *testing.T) {
+	n := newTestNode(t)
+	for protocol, length := range map[int]string{1: "10485760", 2: ""} {
+		w, r := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, "/", nil)
+		r.ProtoMajor = protocol
+		c := &call{w: w, r: r, status: http.StatusOK, downloads: n.server.downloads, client: intake.Client{Source: "slow", Weight: 1}}
+		began := time.Now()
+		must.Pass(t, c.send("application/octet-stream", make([]byte, 10<<20)))
+		if got, given := w.Header().Get("Content-Length"), w.deadline.Sub(began); given < 10*writeTimeout || got != length {
+			t.Errorf("over HTTP/%d the reader has %s, and is told the length %q", protocol, given, got)
+		}
+	}
+}
+
 // Arrays signed for another chain cost a worker its time, and their sender nothing.
 func TestAFloodOfCostlyCallsDelaysAnotherSourceByOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
