@@ -106,7 +106,12 @@ type feed struct {
 	// book has the rules of every batch up to tip, which is anchored.
 	book *chain.RuleBook
 	tip  chain.BatchRef
+	// doublings is as in nodes.RawAnswer. It rises only when no node has given news in time, so the link is slow.
+	doublings int
 }
+
+// mostDoublings lets a batch of 80 MB pass at under 1 Mbit/s.
+const mostDoublings = 5
 
 var errNothingNew = errors.New("it has no later batch")
 
@@ -115,13 +120,19 @@ func (f *feed) next(ctx context.Context) (s *provenStretch, err error) {
 	answered, warned := time.Now(), time.Now()
 	for ctx.Err() == nil {
 		err := nodes.Retry(ctx, func() error {
-			idle := false
+			var idle, pruned, slow bool
+			began := time.Now()
 			err := f.nodes.Sweep(ctx, func(node string) (err error) {
 				s, err = f.askOf(ctx, node)
-				idle = idle || errors.Is(err, errNothingNew)
+				idle, pruned, slow = idle || errors.Is(err, errNothingNew), pruned || nodes.HasCode(err, api.CodeGone), slow || errors.Is(err, nodes.ErrOutstayed)
 				return err
 			})
-			if err == nil || idle {
+			if err != nil && slow {
+				f.doublings = min(f.doublings+1, mostDoublings)
+			} else if err == nil && time.Since(began) < f.nodes.LongestStay(ctx)/2 {
+				f.doublings = 0
+			}
+			if err == nil || (idle && !pruned) { // a node with nothing new is behind, if another has pruned past the cursor
 				answered = time.Now()
 				return nil
 			} else if min(time.Since(answered), time.Since(warned)) > f.nodes.Absence() {
@@ -139,7 +150,7 @@ func (f *feed) next(ctx context.Context) (s *provenStretch, err error) {
 }
 
 func (f *feed) askOf(ctx context.Context, node string) (*provenStretch, error) {
-	query, answer := url.Values{"cursor": {f.cursor}, "timeout": {f.nodes.Patience.String()}}, nodes.RawAnswer{Most: api.MaxFeedProof}
+	query, answer := url.Values{"cursor": {f.cursor}, "timeout": {f.nodes.Patience.String()}}, nodes.RawAnswer{Most: api.MaxFeedProof, Doublings: f.doublings}
 	if err := f.nodes.Call(ctx, node+"/v1/postings/proof?"+query.Encode(), f.nodes.Patience, nil, &answer); err != nil {
 		return nil, err
 	}
@@ -183,9 +194,9 @@ func (f *feed) checkFinal(ctx context.Context, node string, batch chain.BatchRef
 		}
 		f.book, f.tip = book, block.Tip
 	}
-	tip := f.tip
-	if tip.Seq-batch.Seq > trust.HeadersAtOnce {
-		tip = f.trust.FirstTip(ctx, batch.Seq, tip)
+	if f.tip.Seq-batch.Seq <= trust.HeadersAtOnce && f.trust.CheckAncestor(ctx, node, batch, f.tip) == nil {
+		return nil
 	}
-	return f.trust.CheckAncestor(ctx, node, batch, tip)
+	// The node may be an archive with a gap before that tip.
+	return f.trust.CheckAncestor(ctx, node, batch, f.trust.FirstTip(ctx, batch.Seq, f.tip))
 }

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -174,6 +178,82 @@ func TestALargeBatchComesInPagesThatEachHaveACursor(t *testing.T) {
 		}
 		if !reflect.DeepEqual(got, all) {
 			t.Errorf("a reader that stops after each page has %d postings of %d", len(got), len(all))
+		}
+	})
+}
+
+// A slowLink takes a minute over each answer of the feed that has batches, and is never silent.
+type slowLink struct{ http.RoundTripper }
+
+func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := l.RoundTripper.RoundTrip(r)
+	if err == nil && r.URL.Path == "/v1/postings/proof" {
+		body := must.Get(io.ReadAll(answer.Body))
+		answer.Body = io.NopCloser(&slowBody{r.Context(), bytes.NewReader(body), len(body)/60 + 1})
+	}
+	return answer, err
+}
+
+type slowBody struct {
+	ctx       context.Context
+	rest      io.Reader
+	perSecond int
+}
+
+func (b *slowBody) Read(into []byte) (int, error) {
+	if nodes.Pause(b.ctx, time.Second); b.ctx.Err() != nil {
+		return 0, context.Cause(b.ctx)
+	}
+	return b.rest.Read(into[:min(len(into), b.perSecond)])
+}
+
+// A balancer sends each call to the next of its nodes.
+type balancer struct {
+	http.RoundTripper
+	hosts []string
+	calls *atomic.Int64
+}
+
+func (b balancer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == b.hosts[0] {
+		r = r.Clone(r.Context())
+		r.URL.Host = b.hosts[int(b.calls.Add(1))%len(b.hosts)]
+	}
+	return b.RoundTripper.RoundTrip(r)
+}
+
+func TestTheFeedIsWholeWhateverLiesBeforeTheArchive(t *testing.T) {
+	for name, link := range map[string]func(http.RoundTripper) http.RoundTripper{
+		"a slow link": func(next http.RoundTripper) http.RoundTripper { return slowLink{next} },
+		"a balancer": func(next http.RoundTripper) http.RoundTripper {
+			return balancer{next, []string{"archive", "a", "b", "c"}, new(atomic.Int64)}
+		},
+	} {
+		tell(t, name, func(w *world) {
+			w.pays(w.client().Wallet(payer), invoice(1))
+			w.with(func() { w.stalled = true; w.anchorAll(); w.prune() })
+			c := w.client("archive")
+			c.nodes.HTTP.Transport = link(c.nodes.HTTP.Transport)
+			got, err := w.feedTo(c, "")
+			must.Pass(w, err)
+			w.wantBalancesOf(got)
+		})
+	}
+}
+
+func TestAFeedWarnsIfItsOnlyIdleNodeIsBehind(t *testing.T) {
+	tell(t, "the others have pruned", func(w *world) {
+		cursor := must.Get(w.client().FinalCursor(w.within(time.Minute)))
+		w.set(func(f *faults) {
+			f.lags = true
+		}, "a")
+		w.pays(w.client("b", "c").Wallet(payer), invoice(1))
+		w.with(w.prune)
+		var log strings.Builder
+		c := w.client("a", "b")
+		c.log = slog.New(slog.NewTextHandler(&log, nil))
+		if _, err := w.feedTo(c, cursor); err == nil || !strings.Contains(log.String(), "held up") {
+			w.Errorf("it ends with %v, and has logged %q", err, &log)
 		}
 	})
 }

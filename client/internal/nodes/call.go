@@ -35,14 +35,18 @@ func (s *Set) Ask(ctx context.Context, url string, held time.Duration, body, int
 	s.Deepest(url, func() (api.Coverage, bool) {
 		covers, err = s.AskOnce(ctx, url, held, body, into)
 		_, pruned := errors.AsType[Gap](err)
-		// A wait that found nothing has taken its time, and its caller will ask again.
-		return covers, (pruned && held == 0) || HasCode(err, api.CodeNonceUsed)
+		// A wait that found nothing has taken its time, and its caller will ask again. What is gone is refused at once.
+		return covers, (pruned && (held == 0 || HasCode(err, api.CodeGone))) || HasCode(err, api.CodeNonceUsed)
 	})
 	return covers, err
 }
 
 func (s *Set) AskOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
-	ctx, watchdog, stop := s.watch(ctx, held)
+	stay := s.LongestStay(ctx)
+	if raw, isRaw := into.(*RawAnswer); isRaw {
+		stay <<= raw.Doublings
+	}
+	ctx, watchdog, stop := s.watch(ctx, held, stay)
 	defer stop()
 	response, covers, err := s.Open(ctx, url, body)
 	if err != nil {
@@ -154,8 +158,10 @@ type RawBody []byte
 
 // A RawAnswer is one that is no JSON, and has at most so many bytes.
 type RawAnswer struct {
-	Most  int
-	Bytes []byte
+	Most int
+	// Doublings is how often the node's LongestStay is doubled for it.
+	Doublings int
+	Bytes     []byte
 }
 
 func (r *RawAnswer) MostBytes() int { return r.Most }

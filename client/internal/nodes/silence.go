@@ -21,6 +21,9 @@ func (s *Set) LongestStay(ctx context.Context) time.Duration {
 	return stay
 }
 
+// ErrOutstayed ends a call whose answer was still arriving.
+var ErrOutstayed = fmt.Errorf("its answer comes too slowly: %w", context.DeadlineExceeded)
+
 // silentFor is a kind of deadline, which tells the transport to distrust its other connections.
 type silentFor time.Duration
 
@@ -34,8 +37,8 @@ type watchdog struct {
 }
 
 // watch returns the context of a call whose answer may take held longer to begin.
-func (s *Set) watch(ctx context.Context, held time.Duration) (context.Context, watchdog, func()) {
-	ctx, end := context.WithTimeout(ctx, held+s.LongestStay(ctx))
+func (s *Set) watch(ctx context.Context, held, stay time.Duration) (context.Context, watchdog, func()) {
+	ctx, end := context.WithTimeoutCause(ctx, held+stay, ErrOutstayed)
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(held+s.Patience, func() { cancel(silentFor(s.Patience)) })
 	return ctx, watchdog{silence, s.Patience}, func() { silence.Stop(); cancel(nil); end() }

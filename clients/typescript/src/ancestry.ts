@@ -52,7 +52,7 @@ export class Ancestry {
       );
       if (walk.fetching) {
         // Node warns of a signal that many calls listen to.
-        await orGiveUp(walk.fetching, AbortSignal.any([signal]), "a batch's headers");
+        await orGiveUp(walk.fetching, signal, "a batch's headers");
         continue;
       }
       const have = walk.ids.length - 1;

@@ -1,5 +1,5 @@
 import { GaveUp, Lasting, messageOf, Refusal, Unknown } from "./errors.js";
-import { sleep } from "./http.js";
+import { childOf, sleep } from "./http.js";
 import type { Node } from "./node.js";
 
 /** For how long a node that has stopped answering has a say in the time. */
@@ -105,7 +105,7 @@ export class Nodes {
 
   /** Is sweep, but waits for no silent node. An error that lasts and is no node's refusal ends it at once. */
   race<T>(parent: AbortSignal, attempt: (visit: Visit) => Promise<T>): Promise<T> {
-    const [waiting, failures, over] = [this.#inTurn(), new Map<Node, unknown>(), new AbortController()];
+    const [waiting, failures, over] = [this.#inTurn(), new Map<Node, unknown>(), childOf(parent)];
     this.#hedges = Math.min(this.#hedges + hedgesPerCall, mostHedges);
     return new Promise<T>((resolve, reject) => {
       let running = 0;
@@ -135,7 +135,7 @@ export class Nodes {
           reject(parent.aborted ? new Error(linesOf(failures)) : verdict);
       };
       const visitNext = (): boolean => {
-        const signal = AbortSignal.any([parent, over.signal]);
+        const { signal } = over;
         const node = signal.aborted ? undefined : waiting.shift();
         if (!node) return false;
         running++;

@@ -10,7 +10,7 @@ import { ensure, messageOf, Unknown } from "./errors.js";
 import { retry } from "./failover.js";
 import { batchID, merkleRoot, paymentID, zero } from "./hashes.js";
 import { cursorAt, endOf, endOfBatch, placeOfCursor, startCursor } from "./history.js";
-import { sleep } from "./http.js";
+import { sleep, staysInPatiences } from "./http.js";
 import { kindOf, postingIn, transferIn } from "./kinds.js";
 import type { Node } from "./node.js";
 import { type Amendment, charge, rulesAt, rulesOf } from "./rules.js";
@@ -64,7 +64,7 @@ export class Watchlist {
 }
 
 const [runSize, leafSize, accountSize, headerSize, pageSize] = [4096, 16, 40, 148, 10_000];
-const mostBytes = 180 << 20;
+const [mostBytes, mostSlack] = [180 << 20, 32];
 const nothing = { amount: 0n, fee: 0n, held: 0n, freed: 0n, reference: 0n };
 
 type WholeBatch = Batch & BatchRef & { body: Uint8Array };
@@ -93,6 +93,8 @@ export async function* feed(chain: Chain, start: string, signal: AbortSignal, li
 class Source {
   /** The changes of rules up to a batch that is anchored. */
   #proven: { amendments: Amendment[]; tip: BatchRef } | undefined;
+  /** How many times its usual stay a node has. That rises only when none has given news in time, so the link is slow. */
+  #slack = 1;
 
   constructor(
     private readonly chain: Chain,
@@ -104,15 +106,15 @@ class Source {
     const { chain, signal } = this;
     const place = cursor ? placeOfCursor(cursor) : { seq: 0n, index: -1n };
     return retry(signal, async () => {
-      let isIdle = false;
+      let [isIdle, isSlow] = [false, false];
       const ask = async (node: Node) => {
-        const heldMs = Math.round(node.patienceMs);
-        const bytes = await node.downloadAll(
-          `/v1/postings/proof?cursor=${cursor}&timeout=${heldMs}ms`,
-          mostBytes,
-          heldMs,
-          signal,
-        );
+        const [began, stayMs] = [performance.now(), staysInPatiences * node.patienceMs];
+        const path = `/v1/postings/proof?cursor=${cursor}&timeout=${Math.round(node.patienceMs)}ms`;
+        const bytes = await node.downloadAll(path, mostBytes, stayMs * this.#slack, signal).catch((error: unknown) => {
+          isSlow ||= performance.now() - began >= stayMs * this.#slack;
+          throw error;
+        });
+        if (bytes.length && performance.now() - began < stayMs / 2) this.#slack = 1;
         if (!place.seq && place.index !== endOfBatch) return [opening(chain, bytes, place.index + 1n, list)];
         isIdle ||= !bytes.length;
         const batches = await batchesIn(bytes, cursor);
@@ -122,6 +124,7 @@ class Source {
         return pagesOf(chain, batches, place, amendments, list);
       };
       return chain.nodes.sweep<Iterable<FeedPage>>(signal, ask).catch(async (error: unknown) => {
+        if (isSlow) this.#slack = Math.min(2 * this.#slack, mostSlack);
         if (!isIdle) throw error;
         // In case no node waits as it was asked to.
         await sleep(chain.patienceMs / 100, signal);
@@ -137,12 +140,15 @@ class Source {
       ensure(block.tip.seq >= batch.seq, "it gave a batch that it does not prove final");
       this.#proven = { amendments, tip: block.tip };
     }
-    let { tip } = this.#proven;
-    if (tip.seq - batch.seq > headersAtOnce) {
+    const { tip } = this.#proven;
+    const fromNearest = async () => {
       const nearer = await chain.anchor.firstProof(0n, batch.seq, signal).catch(() => undefined);
-      if (nearer && nearer.tip.seq >= batch.seq) ({ tip } = nearer);
-    }
-    await chain.ancestry.check(node, batch, tip, signal);
+      return chain.ancestry.check(node, batch, nearer && nearer.tip.seq >= batch.seq ? nearer.tip : tip, signal);
+    };
+    // The node may be an archive with a gap before that tip.
+    await (tip.seq - batch.seq > headersAtOnce
+      ? fromNearest()
+      : chain.ancestry.check(node, batch, tip, signal).catch(fromNearest));
     return this.#proven.amendments;
   }
 }

@@ -23,14 +23,40 @@ export function serverAt(text: string): Server {
   return { url: url.origin + url.pathname.replace(/\/+$/, ""), headers: key ? { Authorization: `Bearer ${key}` } : {} };
 }
 
+const listeners = new WeakMap<AbortSignal, Set<() => void>>();
+
+function tellListeners(this: AbortSignal): void {
+  for (const listener of listeners.get(this) ?? []) listener();
+}
+
+/** Returns the call that undoes it. All share one of the signal's own listeners, since Node warns of a signal that has many. */
+function onAbort(signal: AbortSignal, listener: () => void): () => void {
+  const all = listeners.get(signal) ?? new Set();
+  listeners.set(signal, all.add(listener));
+  signal.addEventListener("abort", tellListeners);
+  if (signal.aborted) listener();
+  return () => {
+    if (all.delete(listener) && !all.size) signal.removeEventListener("abort", tellListeners);
+  };
+}
+
+/** It ends with its parent too, and must be ended. With AbortSignal.any, Node 20 would keep it for as long as the parent. */
+export function childOf(parent: AbortSignal): AbortController {
+  const child = new AbortController();
+  const leave = onAbort(parent, () => child.abort(parent.reason));
+  onAbort(child.signal, leave);
+  return child;
+}
+
 /** A Watchdog ends its signal once its time is up, or as soon as its parent ends. */
 export class Watchdog {
   readonly signal: AbortSignal;
-  readonly #controller = new AbortController();
+  readonly #controller: AbortController;
   #timer?: ReturnType<typeof setTimeout>;
 
   constructor(parent: AbortSignal, ms: number) {
-    this.signal = AbortSignal.any([parent, this.#controller.signal]);
+    this.#controller = childOf(parent);
+    this.signal = this.#controller.signal;
     this.allow(ms);
   }
 
@@ -62,10 +88,8 @@ export async function within<T>(
 /** Waits for work that takes no signal, but only until the signal ends. */
 export function orGiveUp<T>(work: Promise<T>, signal: AbortSignal, what: string): Promise<T> {
   return new Promise((resolve, reject) => {
-    const giveUp = () => reject(new GaveUp(`gave up waiting for ${what}`, { cause: signal.reason }));
-    signal.addEventListener("abort", giveUp);
-    if (signal.aborted) giveUp();
-    void work.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
+    const leave = onAbort(signal, () => reject(new GaveUp(`gave up waiting for ${what}`, { cause: signal.reason })));
+    void work.then(resolve, reject).finally(leave);
   });
 }
 

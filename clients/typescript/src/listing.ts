@@ -14,7 +14,7 @@ import {
   placeOfCursor,
   position,
 } from "./history.js";
-import { sleep, staysInPatiences } from "./http.js";
+import { childOf, sleep, staysInPatiences } from "./http.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
 import { rowsByBatches, rowsByTotals } from "./scan.js";
@@ -61,25 +61,25 @@ export class Listing {
 
   /** If a page's witnesses are too few, it goes on asking them while it proves the page without them. */
   async #bearOut(node: Node, page: HistoryPage, whole: AbortSignal): Promise<HistoryPage> {
-    const race = new AbortController();
-    const signal = AbortSignal.any([whole, race.signal]);
+    const race = childOf(whole);
+    const { signal } = race;
     const joinAgain = async (error: unknown): Promise<HistoryPage> => {
       if (error instanceof Overtaken || signal.aborted) throw error;
       await sleep(this.chain.patienceMs / 6, signal);
       return this.#join(node, page, signal).catch(joinAgain);
     };
-    return this.#join(node, page, signal).catch(async (tooFew: unknown) => {
-      if (tooFew instanceof Overtaken) throw tooFew;
-      try {
-        return await Promise.race([joinAgain(tooFew), this.#proveAlone(node, page, signal)]);
-      } catch (error) {
-        throw new Error(
-          `too few nodes bear the page out, so it is checked against every batch of its span (${messageOf(error)}); allow more time, name a second node that keeps it, or believe one by setting the witnesses to 1:\n${messageOf(tooFew)}`,
-        );
-      } finally {
-        race.abort();
-      }
-    });
+    return this.#join(node, page, signal)
+      .catch(async (tooFew: unknown) => {
+        if (tooFew instanceof Overtaken) throw tooFew;
+        try {
+          return await Promise.race([joinAgain(tooFew), this.#proveAlone(node, page, signal)]);
+        } catch (error) {
+          throw new Error(
+            `too few nodes bear the page out, so it is checked against every batch of its span (${messageOf(error)}); allow more time, name a second node that keeps it, or believe one by setting the witnesses to 1:\n${messageOf(tooFew)}`,
+          );
+        }
+      })
+      .finally(() => race.abort());
   }
 
   /** Asks the other nodes once, those that keep most first, until enough have listed a page's span. */

@@ -104,11 +104,11 @@ export class Node {
     });
   }
 
-  /** Is download for an answer of any length, which the node may hold for so long. */
-  downloadAll(path: string, mostBytes: number, heldMs: number, signal: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
+  /** Is download for an answer of any length, which the node may hold for a patience, and then send for so long. */
+  downloadAll(path: string, mostBytes: number, stayMs: number, signal: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
     const { patienceMs } = this;
-    return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
-      within(stay, heldMs + patienceMs, async (signal, silence) => {
+    return within(signal, patienceMs + stayMs, (stay) =>
+      within(stay, 2 * patienceMs, async (signal, silence) => {
         const reader = (await this.open(path, signal, undefined, true)).response.body?.getReader();
         const chunks: Uint8Array<ArrayBuffer>[] = [];
         for (let size = 0, read = await reader?.read(); read?.value; read = await reader?.read()) {

@@ -48,8 +48,7 @@ async function termsInOutage(chain: Chain, node: Node, block: Header, signal: Ab
   ensure(ageMs <= setLastsMs, "the last anchored block is over an hour old");
   const have: Node[] = [];
   const asking = chain.nodes.all.map(async (witness) => {
-    // Node warns of a signal that many calls listen to.
-    const { said, covers } = await witness.ask(`/v1/blocks/${block.height}?batches=1`, Block, AbortSignal.any([signal]));
+    const { said, covers } = await witness.ask(`/v1/blocks/${block.height}?batches=1`, Block, signal);
     known.check(covers);
     if (said.hash === blockHash(block)) have.push(witness);
     ensure(chain.nodes.enough(have), "");

@@ -1,6 +1,7 @@
 // One node's list of what transactions did to an account, besides their transfers. Every row is proven, but not that none is missing.
 
 import * as v from "valibot";
+import { headersInProof } from "./ancestry.js";
 import { type Chain, floorNow } from "./chain.js";
 import { ensure } from "./errors.js";
 import { retry } from "./failover.js";
@@ -8,9 +9,10 @@ import { cursorOf, deepestPage, type HistoryQuery, placeOfCursor, position } fro
 import { type Posting, postingIn, transferIn } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Entered, Proven } from "./proof.js";
-import { prove } from "./receipts.js";
+import { checkProof } from "./receipts.js";
 import { proveRuns } from "./runs.js";
-import { Hash, type Hex, list, Uint } from "./shapes.js";
+import { Bytes, Hash, type Hex, list, Proof, Uint } from "./shapes.js";
+import { readAnyTransaction } from "./transaction.js";
 
 export type ProvenPosting = Posting & Pick<Entered, "place">;
 
@@ -70,25 +72,30 @@ async function postingsAt(chain: Chain, node: Node, account: Hex, query: History
   return { covers, page: { rows, next: last ? cursorOf(last) : next, more, fromHeight } satisfies PostingsPage };
 }
 
-/** Returns a function that gives what a transaction cost its payer. Of its transfers, the first has all of that. */
+const Whole = v.object({ ...Proof.entries, transaction: Bytes });
+
+/** Returns a function that gives a transaction's fee, whoever paid it. Of its transfers, the first has all of that. */
 export function transactionFees(chain: Chain, node: Node, signal: AbortSignal) {
   const known = new Map<Hex, ProvenPosting>();
+  // A transaction's entries are its lead, its payer's posting, any sponsor's, and then its transfers.
+  const lastPosting = async (id: Hex) => {
+    const { said } = await node.ask(`/v1/transactions/${id}/proof?headers=${headersInProof}`, Whole, signal);
+    const [{ proven }, did] = [await checkProof(chain, node, said, signal, id), readAnyTransaction(said.transaction)];
+    ensure(proven.status === "final" && did.id === id, "it does not prove the transaction");
+    const { payer, sponsor } = did.envelope;
+    const { page } = await postingsAt(chain, node, sponsor?.account ?? payer, { cursor: cursorOf(proven), limit: 1 }, signal);
+    ensure(page.rows[0]?.transaction === id, "it lacks the transaction's posting");
+    return page.rows[0];
+  };
   return async (
     { id, payment }: { id: Hex; payment?: Proven["payment"] | undefined },
     place: Entered["place"],
   ): Promise<bigint> => {
     const transfer = payment && transferIn(payment);
     const transaction = transfer?.transaction ?? id;
-    let posting = known.get(transaction);
-    if (!posting) {
-      const payer = transfer ? payment.from : (await prove(chain, node, id, signal)).proven.payment.signature.slice(64);
-      [posting] = (
-        await postingsAt(chain, node, payer, { cursor: cursorOf({ place }), limit: 1, newestFirst: !!transfer }, signal)
-      ).page.rows;
-      const isOwn = posting?.transaction === transaction && posting.place.batch === place.batch;
-      ensure(posting && isOwn && (transfer || posting.place.index === place.index + 1n), "it lacks the transaction's posting");
-      known.set(transaction, posting);
-    }
+    const posting = known.get(transaction) ?? (await lastPosting(transaction));
+    known.set(transaction, posting);
+    ensure(posting.place.batch === place.batch, "the transaction is in another batch");
     return !transfer || posting.place.index + 1n === place.index ? posting.fee : 0n;
   };
 }

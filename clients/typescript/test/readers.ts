@@ -5,7 +5,8 @@ import type { Chain } from "../src/chain.js";
 import { digest } from "../src/digest.js";
 import { ensure } from "../src/errors.js";
 import { events } from "../src/events.js";
-import { retry } from "../src/failover.js";
+import { Nodes, retry } from "../src/failover.js";
+import { feed } from "../src/feed.js";
 import { batchID, zero } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
@@ -47,6 +48,27 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
   async "an answer that keeps coming is waited for"(signal) {
     await mockNode(() => [..."[1, 2, 3, 4, 5, 6, 7]"], patienceMs / 10).ask("/", Anything, signal);
     ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
+  },
+
+  async "a caller's signal keeps nothing of the calls that have ended"() {
+    const [node, { signal }, any] = [mockNode(() => ["[]"], 0), new AbortController(), AbortSignal.any];
+    let listeners = 0;
+    Object.assign(signal, { addEventListener: () => listeners++, removeEventListener: () => (listeners = 0) });
+    AbortSignal.any = () => AbortSignal.abort(new Error("Node 20 would keep that signal"));
+    await Promise.all([1, 2].map(() => node.ask("/", Anything, signal))).finally(() => Object.assign(AbortSignal, { any }));
+    ensure(!listeners, "it has a listener left");
+  },
+
+  async "a feed gives a slow link more time"(signal) {
+    const [stays, enough] = [[] as number[], new AbortController()];
+    const downloadAll = async (_path: string, _most: number, stayMs: number) => {
+      if (stays.push(stayMs) === 3) enough.abort();
+      await sleep(stayMs + 5, signal);
+      throw new Error("it is still arriving");
+    };
+    const chain = { nodes: new Nodes([{ url: "slow", patienceMs: 2, downloadAll } as unknown as Node], 1) } as Chain;
+    await feed(chain, "", enough.signal).next();
+    ensure(`${stays}` === "20,40,80", `its stays were ${stays}`);
   },
 
   async "rows that share a proof can't be doctored"() {
