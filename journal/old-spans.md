@@ -24,4 +24,4 @@ A span's file has the top and the first record of each 1,024 records. So a proof
 
 ## What is left
 
-A proof needs every span from its date on. So a node that takes a peer's snapshot begins again from there, and an archive does not fill in spans as it does blocks. A deep reset on a table of a few orders can leave such a gap too. The simulator does not keep old spans; the store's tests cover crashes, damage and a failing disk.
+A proof needs every span from its date on. A node that takes a peer's snapshot begins again from there, and [an archive fetches what it lacks](bugs/old-spans-are-never-fetched.md). A span that no node has stays lost, since none is rebuilt from batches. The simulator does not keep old spans; the store's tests cover crashes, damage and a failing disk.

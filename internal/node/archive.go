@@ -38,7 +38,8 @@ func (n *node) openArchive(ctx context.Context) error {
 	}
 	n.keeper = &archive.Keeper{Archive: past, Log: n.log}
 	for _, url := range config.Sources {
-		n.keeper.Others = append(n.keeper.Others, archive.NewRemote(strings.TrimRight(url, "/"), n.chainID))
+		source := archive.NewRemote(strings.TrimRight(url, "/"), n.chainID)
+		n.keeper.Others, n.sources = append(n.keeper.Others, source), append(n.sources, source)
 	}
 	return nil
 }

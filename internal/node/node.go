@@ -63,6 +63,7 @@ type node struct {
 	pool     *pool.Pool
 	history  *history.History
 	keeper   *archive.Keeper
+	sources  []*archive.Remote
 	backfill *backfill.Source
 	env      *env
 	loop     *loop
@@ -191,6 +192,8 @@ func (n *node) start(ctx context.Context) error {
 		},
 	})
 	n.keepArchive(ctx, api.Recent)
+	n.tasks.Go(func() error { return n.scrubSpans(ctx) })
+	n.tasks.Go(func() error { return n.mendSpans(ctx) })
 	n.tasks.Go(func() error { api.WatchUptimes(ctx); return nil })
 	n.api = api
 	close(n.loaded)

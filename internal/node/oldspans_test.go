@@ -3,14 +3,17 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
+	archivepkg "harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
@@ -23,7 +26,7 @@ func TestANodeAndAnArchiveProveOldOrdersAfterARestart(t *testing.T) {
 	for _, h := range c.homes {
 		h.Config.Storage.SnapshotEvery = 2
 	}
-	c.homes[archive].Config.Archive.Keep = true
+	c.homes[archive].Config.Archive.Keep, c.protocol = true, release.SharedSpans
 	c.startAnchor()
 	stops, payer := []func(){c.start(0), c.start(archive)}, keys.TestWallet(keys.DevnetFamily, 0)
 	await(c, 0, "/v1/status", voting)
@@ -56,5 +59,15 @@ func TestANodeAndAnArchiveProveOldOrdersAfterARestart(t *testing.T) {
 			view, _, err := receiptproof.NewChecker(c.plan.Genesis, keys.Verifier{}).VerifyOrders(list.Table, payer.Public())
 			return err == nil && uint64(len(must.Get(view.Records(chain.AllOrders, 0)))) == view.Account.Sent()
 		})
+	}
+
+	// The archive loses its spans, and has them again from its peer.
+	stops[archive]()
+	must.Do(os.RemoveAll(filepath.Join(c.homes[archive].Path(home.ArchiveDir), "orders")))
+	c.start(archive)
+	await(c, archive, path+"?old=true", func(list receiptproof.OrderList) bool { return list.Table != nil })
+	stored, err := archivepkg.NewRemote("http://"+c.homes[archive].Config.API.Listen, c.plan.Genesis.ChainID()).Span(t.Context(), 1)
+	if err != nil || len(stored) == 0 {
+		t.Errorf("as a source it gives %d bytes: %v", len(stored), err)
 	}
 }

@@ -66,6 +66,8 @@ const (
 	HeededStamps Protocol = 9
 	// WholePulls keep a payee's order of several steps out of fresh batches.
 	WholePulls Protocol = 9
+	// SharedSpans let a node ask its peers for old spans of the table of orders. An earlier build would complain of the request.
+	SharedSpans Protocol = 9
 
 	newest Protocol = 9
 )

@@ -142,6 +142,7 @@ func (s *server) routes() []route {
 		{get, "/v1/batches/{id}/listing", s.blocks, false, s.reader.getListing},
 		{get, "/v1/batches/{id}/body", s.reports, false, s.reader.getBody},
 		{get, "/v1/outlines/{after}", s.reports, false, s.reader.getOutline},
+		{get, "/v1/spans/{end}", s.reports, false, s.reader.getSpan},
 		{get, "/v1/events", s.blocks, false, s.reader.getEvents},
 		{get, "/v1/overview", s.reports, loaded, s.console.getOverview},
 		{get, "/v1/validators", s.reports, loaded, s.console.getValidators},

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -10,9 +11,10 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
-// getOutline and getBody are what an archive fills in its past from. Every node answers them.
+// getOutline, getBody and getSpan are what an archive fills in its past from. Every node answers them.
 func (rd *reader) getOutline(c *call) error {
 	after, err := strconv.ParseUint(c.r.PathValue("after"), 10, 63)
 	if err != nil {
@@ -63,6 +65,20 @@ func (rd *reader) getBody(c *call) error {
 		return c.send("application/octet-stream", batch.Content())
 	}
 	return c.send("application/octet-stream", batch.Body)
+}
+
+func (rd *reader) getSpan(c *call) error {
+	end, err := strconv.ParseUint(c.r.PathValue("end"), 10, 63)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "end must be a count of records, not %.40q", c.r.PathValue("end"))
+	}
+	var stored []byte
+	if err := c.work(func() (err error) { stored, err = rd.Store.ReadSpan(end, archive.MaxSpanBytes); return err }); errors.Is(err, store.ErrNotFound) {
+		return api.Refuse(api.CodeNotFound, "this node keeps no span of orders that ends at %d records", end)
+	} else if err != nil {
+		return err
+	}
+	return c.send("application/octet-stream", stored)
 }
 
 func (b *backend) batch(id chain.Hash) (*chain.Batch, error) {

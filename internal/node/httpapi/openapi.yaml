@@ -898,6 +898,17 @@ paths:
           description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/spans/{end}:
+    get:
+      operationId: getSpan
+      summary: The forgotten span of the table of orders that ends at so many records
+      description: Archives fill in their spans with it, and check each against the table's trail. 404 if the node lacks it.
+      parameters: [{name: end, in: path, required: true, schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: The span as a node stores it.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/outlines/{after}:
     get:
       operationId: getOutline

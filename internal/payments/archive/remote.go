@@ -23,6 +23,9 @@ const (
 	askAgainAfter   = 250 * time.Millisecond
 )
 
+// MaxSpanBytes is more than a span of the largest table of orders takes.
+const MaxSpanBytes = 128 << 20
+
 // A Remote is the Source at another node's HTTP API.
 type Remote struct {
 	url     string
@@ -78,6 +81,15 @@ func (r *Remote) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, e
 		return err
 	})
 	return batch.Content(), err
+}
+
+// Span returns the stored form of an old span of orders, for the store to check.
+func (r *Remote) Span(ctx context.Context, end uint64) (stored []byte, err error) {
+	err = r.get(ctx, fmt.Sprintf("/v1/spans/%d", end), func(answer io.Reader) (err error) {
+		stored, err = io.ReadAll(io.LimitReader(answer, MaxSpanBytes))
+		return err
+	})
+	return stored, err
 }
 
 // get keeps to the other node's limits, by asking again while that is overloaded.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,6 +31,17 @@ func (o *OldSpan) BodyBytes() int64 {
 
 // After returns the trail that the next span has before it.
 func (o *OldSpan) After() chain.Trail { return o.Before.Add(o.Span, o.Top) }
+
+// HasBody checks all of one against the span's top.
+func (o *OldSpan) HasBody(body []byte) bool {
+	if int64(len(body)) != o.BodyBytes() {
+		return false
+	}
+	records := make([]chain.PackedRecord, o.Count)
+	chain.DecodeRecords(records, body[o.subtrees()*subtreeEntry:])
+	whole := PassedSpan{*o, newSpan(o.Span, records)}
+	return whole.span.top() == o.Top && bytes.Equal(whole.AppendBody(nil), body)
+}
 
 // A PassedSpan is an OldSpan that is still in memory.
 type PassedSpan struct {
@@ -64,6 +76,14 @@ func (t *OrderTable) Passed(earlier *OrderTable, from uint64) (passed []PassedSp
 		}
 	}
 	return passed
+}
+
+// Forgotten returns the trail of the spans that are no longer in memory.
+func (t *OrderTable) Forgotten() chain.Trail {
+	if t == nil {
+		return chain.Trail{}
+	}
+	return t.before
 }
 
 // belowFloor counts the records that the floor has ever passed.

@@ -31,8 +31,8 @@ type OldSpans struct {
 	Room func() (int64, error)
 }
 
-// oldSpans are those that the final state's floor has passed, in a row. A proof needs every span from its date on, so all
-// before a gap go. No failure here is an error: the node then proves less, and a wallet asks another (journal/old-spans.md).
+// oldSpans are those that the final state's floor has passed. A proof needs every span from its date on, so MendSpans
+// fills the holes. No failure here is an error: the node then proves less, and a wallet asks another (journal/old-spans.md).
 type oldSpans struct {
 	OldSpans
 	fileBytes int64
@@ -93,26 +93,34 @@ func (o *oldSpans) append(p *ledger.PassedSpan) error {
 	if err := o.cutAt(o.find(p.Before.Records)); err != nil {
 		return err
 	}
-	if n := len(o.spans); n > 0 && o.spans[n-1].After() != p.Before {
-		o.dropFirst(n)
+	skips := len(o.spans) > 0 && o.spans[len(o.spans)-1].After() != p.Before
+	if skips && o.Room == nil {
+		o.dropFirst(len(o.spans)) // the node has skipped those blocks too
 	}
-	if o.Room != nil {
-		if free, err := o.Room(); err != nil || free < p.BodyBytes() {
-			return ErrNoRoom
-		}
+	if err := o.needRoom(p.BodyBytes()); err != nil {
+		return err
 	}
-	if n := len(o.files); n == 0 || o.files[n-1].size >= o.fileBytes {
+	if n := len(o.files); n == 0 || skips || o.files[n-1].size >= o.fileBytes {
 		file, err := createSpanFile(o.Dir, p.Before.Records)
 		if err != nil {
 			return err
 		}
 		o.files = append(o.files, file)
 	}
-	placed, err := o.files[len(o.files)-1].append(p)
+	placed, err := o.files[len(o.files)-1].append(encodeSpan(p))
 	if err == nil {
 		o.spans = append(o.spans, placed)
 	}
 	return err
+}
+
+func (o *oldSpans) needRoom(bytes int64) error {
+	if o.Room != nil {
+		if free, err := o.Room(); err != nil || free < bytes {
+			return ErrNoRoom
+		}
+	}
+	return nil
 }
 
 // find returns the place of the first span that has at least so many records before it.
@@ -204,8 +212,10 @@ func (o *oldSpans) close() (err error) {
 
 // A spanReading gives one proof its spans, from the newest back.
 type spanReading struct {
-	of          *oldSpans
-	since       uint64
+	of    *oldSpans
+	since uint64
+	// lastEnd is that of the span which it gave last.
+	lastEnd     uint64
 	begun, long bool
 }
 
@@ -227,7 +237,7 @@ func (r *spanReading) next(after chain.Trail) (*ledger.OldSpan, io.ReaderAt, err
 		}
 	}
 	s := o.spans[at]
-	r.begun = true
+	r.begun, r.lastEnd = true, s.end()
 	return &s.OldSpan, s.body(), nil
 }
 
@@ -237,6 +247,7 @@ func (r *spanReading) end(err error) error {
 		r.of.long.Unlock()
 	}
 	if errors.Is(err, ledger.ErrOldSpan) {
+		r.of.noteDamage(r.lastEnd)
 		return fmt.Errorf("%w: %w", ledger.ErrForgotten, err)
 	}
 	return err

@@ -175,19 +175,89 @@ func TestOldSpansWaitForADiskThatFailsOrIsFull(t *testing.T) {
 	}
 }
 
-func TestAFetchedSnapshotBeginsTheOldSpansAgain(t *testing.T) {
-	k := newSpanKeeper(t, true)
-	k.grow(10)
-	before := spanFiles(k.spans)
+// skip has the store install a later snapshot, and returns one that has followed every batch.
+func (k *spanKeeper) skip() (whole *spanKeeper) {
 	for range 10 {
 		k.order(50*time.Hour, 5)
 	}
-	joined := k.tip()
-	must.Pass(t, k.Restore(fetch(t, k.Store, k.snapshotted(t, disk.NewMemory(), joined), joined.block()), Shortfall{}))
+	must.Pass(k.t, k.Restore(fetch(k.t, k.Store, k.snapshotted(k.t, disk.NewMemory(), k.tip()), k.tip().block()), Shortfall{}))
+	return k.follower()
+}
+
+func (k *spanKeeper) follower() *spanKeeper {
+	other := &spanKeeper{world: k.world, t: k.t, dir: disk.NewMemory(), spans: disk.NewMemory(), room: k.room, line: k.line[:1]}
+	other.start()
+	for _, m := range k.line[1:] {
+		must.Pass(k.t, other.Add(m.Batch), other.Finalize(m.block()))
+	}
+	return other
+}
+
+// gives is a source whose first two answers are false.
+func (k *spanKeeper) gives(end chain.Trail, take func([]byte) bool) {
+	if stored, err := k.ReadSpan(end.Records, math.MaxInt64); err == nil {
+		forged := slices.Clone(stored)
+		forged[k.rng.IntN(len(forged))] ^= 1
+		if take(forged) || take(stored[:k.rng.IntN(len(stored))]) || !take(stored) {
+			k.t.Fatalf("the span that ends at %d is misjudged", end.Records)
+		}
+	}
+}
+
+func TestAFetchedSnapshotBeginsANodesOldSpansAgain(t *testing.T) {
+	k := newSpanKeeper(t, false)
+	k.grow(10)
+	before := spanFiles(k.spans)
+	whole, joined := k.skip(), k.tip()
 	if k.proves(k.root) {
 		t.Error("it proves across the gap")
 	}
-	if k.grow(10); k.proves(k.root) || !k.proves(joined) || slices.Contains(spanFiles(k.spans), before[0]) {
+	if k.grow(10); k.MendSpans(whole.gives) > 0 || k.proves(k.root) || !k.proves(joined) || slices.Contains(spanFiles(k.spans), before[0]) {
 		t.Error("it does not begin at the snapshot")
+	}
+}
+
+func TestAnArchiveFetchesTheSpansThatItHasSkipped(t *testing.T) {
+	for _, c := range []struct{ before, after int }{{0, 0}, {10, 0}, {0, 10}, {10, 10}} {
+		k := newSpanKeeper(t, true)
+		k.grow(c.before)
+		whole := k.skip()
+		if k.grow(c.after); k.proves(k.root) || k.MendSpans(func(chain.Trail, func([]byte) bool) {}) != 1 {
+			t.Fatalf("%+v: it has no hole", c)
+		}
+		if left := k.MendSpans(whole.gives); left > 0 || !k.proves(k.root) {
+			t.Fatalf("%+v: %d holes are left", c, left)
+		}
+		k.grow(10)
+		must.Pass(t, k.Snapshot())
+		k.dir, k.spans = k.dir.Crash(k.rng), k.spans.Crash(k.rng)
+		if k.start(); !k.proves(k.root) {
+			t.Errorf("%+v: a power cut has lost them", c)
+		}
+	}
+}
+
+func TestAnyDamageToASpanIsMended(t *testing.T) {
+	for _, forGood := range []bool{true, false} {
+		k := newSpanKeeper(t, forGood)
+		k.grow(30)
+		must.Pass(t, k.Snapshot())
+		peer, whole, names := k.follower(), k.spans, spanFiles(k.spans)
+		name := names[len(names)/2]
+		for at := 0; at < int(must.Get(disk.SizeOf(whole, name))); at += 7 {
+			k.spans = whole.Clone()
+			if disktest.Rewrite(t, k.spans, name, flip(at)); at == 0 {
+				must.Pass(t, k.spans.Remove(name))
+			}
+			k.start()
+			for end, _ := k.ScrubSpan(0); end > 0; end, _ = k.ScrubSpan(end) {
+			}
+			if k.MendSpans(func(chain.Trail, func([]byte) bool) {}) != 1 || k.MendSpans(peer.gives) > 0 || !k.proves(k.root) {
+				t.Fatalf("damage at %d is not found, or not mended", at)
+			}
+			if k.start(); !k.proves(k.root) {
+				t.Fatalf("damage at %d is back after a start", at)
+			}
+		}
 	}
 }

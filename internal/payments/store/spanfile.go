@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -30,6 +31,41 @@ type placedSpan struct {
 	ledger.OldSpan
 	file *spanFile
 	at   int64
+	// damaged says that its body has failed a check.
+	damaged bool
+}
+
+func (s *placedSpan) end() uint64 { return s.Before.Records + s.Count }
+
+func (s *placedSpan) read() ([]byte, error) {
+	stored := make([]byte, spanHeaderBytes+s.BodyBytes())
+	_, err := s.file.ReadAt(stored, s.at)
+	return stored, err
+}
+
+// A storedSpan has the bytes that a file does.
+type storedSpan struct {
+	ledger.OldSpan
+	bytes []byte
+}
+
+func encodeSpan(p *ledger.PassedSpan) storedSpan {
+	buf := must.Get(binary.Append(make([]byte, 0, spanHeaderBytes+p.BodyBytes()), binary.BigEndian, &p.OldSpan))
+	return storedSpan{p.OldSpan, p.AppendBody(binary.BigEndian.AppendUint32(buf, crc32.Checksum(buf, castagnoli)))}
+}
+
+// decodeSpan reports whether some bytes are those of the span that ends at a trail.
+func decodeSpan(stored []byte, end chain.Trail) (s storedSpan, sound bool) {
+	s.bytes = stored
+	return s, decodeSpanHeader(stored, &s.OldSpan) && s.After() == end && s.HasBody(stored[spanHeaderBytes:])
+}
+
+func decodeSpanHeader(stored []byte, into *ledger.OldSpan) bool {
+	if int64(len(stored)) < spanHeaderBytes {
+		return false
+	}
+	end := must.Get(binary.Decode(stored, binary.BigEndian, into))
+	return binary.BigEndian.Uint32(stored[end:]) == crc32.Checksum(stored[:end], castagnoli) && into.Count > 0
 }
 
 func (s *placedSpan) body() io.ReaderAt {
@@ -62,22 +98,19 @@ func openSpanFile(dir disk.Dir, name string) (f *spanFile, spans []placedSpan) {
 		if _, err := file.ReadAt(header, s.at); err != nil {
 			return f, spans
 		}
-		end := must.Get(binary.Decode(header, binary.BigEndian, &s.OldSpan))
-		if binary.BigEndian.Uint32(header[end:]) != crc32.Checksum(header[:end], castagnoli) || s.Count == 0 || s.Count > uint64(size) || s.at+spanHeaderBytes+s.BodyBytes() > size {
+		if !decodeSpanHeader(header, &s.OldSpan) || s.Count > uint64(size) || s.at+spanHeaderBytes+s.BodyBytes() > size {
 			return f, spans
 		}
 		spans, f.size = append(spans, s), s.at+spanHeaderBytes+s.BodyBytes()
 	}
 }
 
-func (f *spanFile) append(p *ledger.PassedSpan) (placedSpan, error) {
-	buf := must.Get(binary.Append(make([]byte, 0, spanHeaderBytes+p.BodyBytes()), binary.BigEndian, &p.OldSpan))
-	buf = p.AppendBody(binary.BigEndian.AppendUint32(buf, crc32.Checksum(buf, castagnoli)))
-	placed := placedSpan{p.OldSpan, f, f.size}
-	if _, err := f.WriteAt(buf, f.size); err != nil {
+func (f *spanFile) append(s storedSpan) (placedSpan, error) {
+	placed := placedSpan{OldSpan: s.OldSpan, file: f, at: f.size}
+	if _, err := f.WriteAt(s.bytes, f.size); err != nil {
 		return placed, err
 	}
-	f.size, f.written = f.size+int64(len(buf)), true
+	f.size, f.written = f.size+int64(len(s.bytes)), true
 	return placed, nil
 }
 

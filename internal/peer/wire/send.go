@@ -84,6 +84,7 @@ func (s BatchHeaders) fill(m *Message) { m.BatchHeaders = s }
 func (s Piece) fill(m *Message)        { m.Piece = s.SnapshotPiece }
 func (s *Survey) fill(m *Message)      { m.Survey = s }
 func (s *Outline) fill(m *Message)     { m.Outline = s }
+func (s *OldSpan) fill(m *Message)     { m.Span = s }
 func (s *Refused) fill(m *Message)     { m.Refused = (*Want)(s) }
 func (s *Want) fill(m *Message)        { m.Want = s }
 

@@ -27,6 +27,7 @@ var samples = map[string]*Message{
 	"survey":        About(full[*Survey]()),
 	"oldsurvey":     About(withoutSavedStart(full[*Survey]())),
 	"outline":       About(full[*Outline]()),
+	"span":          About(full[*OldSpan]()),
 	"want":          About(full[*Want]()),
 	"standins":      About(full[*StandIns]()),
 	"posts":         About(Posts(full[[]byte]())),

@@ -16,7 +16,7 @@ type Tree interface {
 	forTree()
 }
 
-// The subjects, besides *Envelope, *Collection, *Probe, *Report, *Survey, *Outline, *StandIns, *Want, *Plea, *Place and *Assurance.
+// The subjects, besides *Envelope, *Collection, *Probe, *Report, *Survey, *Outline, *OldSpan, *StandIns, *Want, *Plea, *Place and *Assurance.
 type (
 	// Posted is a post, and the votes or the run that it is for.
 	Posted struct {
@@ -130,6 +130,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Piece != nil, Piece{m.Piece})
 	all = addIf(all, m.Survey != nil, m.Survey)
 	all = addIf(all, m.Outline != nil, m.Outline)
+	all = addIf(all, m.Span != nil, m.Span)
 	all = addIf(all, m.Refused != nil, (*Refused)(m.Refused))
 	return addIf(all, m.Want != nil, m.Want)
 }

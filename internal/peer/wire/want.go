@@ -22,6 +22,7 @@ const (
 	WantOrphan                        // the batch ID, for the fallback
 	WantOrphanHeaders                 // batch headers from ID down, for the fallback
 	WantOutline                       // the archive's Outline after height From
+	WantSpan                          // the old span of orders that ends at From records, in the trail ID
 )
 
 // A Want asks a peer for something. The peer answers it, from its archive if need be, or refuses it.
@@ -37,6 +38,15 @@ type Outline struct {
 	After    chain.Height   `json:"after"`
 	Blocks   []chain.Header `json:"blocks,omitempty"`
 	Anchored []anchor.Entry `json:"anchored,omitempty"`
+}
+
+// MaxSpan is the most bytes of an OldSpan that fit a message on any chain.
+const MaxSpan = 4<<20 - 1<<10
+
+// An OldSpan is one of the table of orders, as a store keeps it. It ends at so many records.
+type OldSpan struct {
+	End    uint64 `json:"end"`
+	Stored []byte `json:"stored"`
 }
 
 // A Survey tells a starting node what it may have signed before.

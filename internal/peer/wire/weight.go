@@ -29,7 +29,7 @@ const smallData = 16 << 10
 // Priority returns the message's.
 func (m *Message) Priority() Priority {
 	switch {
-	case m.Piece != nil || m.Summary != nil || m.Outline != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
+	case m.Piece != nil || m.Summary != nil || m.Outline != nil || m.Span != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
 	case len(m.Run) > 0 || (m.Collection != nil && len(m.Collection.Runs) > 0) || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
@@ -97,6 +97,9 @@ func (m *Message) Weight() int {
 	}
 	if o := m.Outline; o != nil {
 		size += item * (len(o.Blocks) + len(o.Anchored))
+	}
+	if m.Span != nil {
+		size += item + len(m.Span.Stored)
 	}
 	if m.Shard != nil {
 		size += item + len(m.Shard.Data)

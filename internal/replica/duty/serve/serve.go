@@ -102,6 +102,11 @@ func (s *Server) Answer(p *network.Peer, want wire.Want) {
 		} else {
 			s.servePiece(p, want)
 		}
+	case wire.WantSpan:
+		s.Answers.FromDisk(p.Peer, want, func() (wire.Subject, error) {
+			stored, err := s.Store.ReadSpan(want.From, wire.MaxSpan)
+			return &wire.OldSpan{End: want.From, Stored: stored}, err
+		})
 	case wire.WantOutline:
 		s.Answers.Refuse(p.Peer, want)
 	default:
