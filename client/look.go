@@ -42,7 +42,7 @@ type present func() (nodes.Floor, error)
 
 // present takes the witnesses' word on an account while the anchor is silent, since an old proof holds as well as a new one.
 func (c *Client) present(ctx context.Context, account chain.Key) present {
-	return sync.OnceValues(func() (nodes.Floor, error) {
+	ask := sync.OnceValues(func() (nodes.Floor, error) {
 		floor, heard := c.trust.AskFloor(ctx)
 		if heard {
 			return floor, nil
@@ -51,6 +51,12 @@ func (c *Client) present(ctx context.Context, account chain.Key) present {
 		floor.Raise(nodes.Position{}, final.at.Height)
 		return floor, err
 	})
+	turn := make(chan struct{}, 1) // a wait for the Once's mutex would stop a test's virtual clock
+	return func() (nodes.Floor, error) {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return ask()
+	}
 }
 
 func at(floor nodes.Floor) present { return func() (nodes.Floor, error) { return floor, nil } }
