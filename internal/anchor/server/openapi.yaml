@@ -614,6 +614,7 @@ components:
         max_fee: {type: string, pattern: "^[0-9]+$"}
         fork: {type: integer}
         yields: {type: boolean}
+        heeds_stamp: {type: boolean}
     Fork:
       type: object
       required: [bit, other]
