@@ -180,6 +180,9 @@ func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, 
 	if e.signed == nil && e.mayBegin != nil {
 		e.refusal = e.mayBegin(ctx, seen)
 	}
+	if e.signed == nil && e.refusal == nil {
+		e.refusal = e.client.refuseAliases(ctx, e.order, e.steps, seen)
+	}
 	if e.refusal == nil {
 		err := e.signer(ctx, proposal)
 		if _, unsigned := errors.AsType[*Unsigned](err); unsigned {

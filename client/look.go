@@ -33,6 +33,8 @@ type sight struct {
 	stamped, oldSeries bool
 	// dated is the table's word on a dated order, or nil if the node's table does not reach back to its date.
 	dated *chain.OrderRecord
+	// floor is that table's, or 0.
+	floor uint64
 	// decided is the proven entry that has ended a dated order, if the node has it.
 	decided *Outcome
 }
@@ -292,7 +294,7 @@ func (s *sight) readTable(answer *receiptproof.Records, key chain.OrderKey, from
 		return err
 	}
 	record, err := table.Find(key, from)
-	s.dated = &record
+	s.dated, s.floor = &record, table.Floor
 	return err
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -23,24 +24,25 @@ func TestOpenAnIDPaysAgainWithAnotherDate(t *testing.T) {
 		w.pays(w.device(), w.dated(7))
 		w.oughtToHavePaidOnce()
 	})
-	tell(t, "once a busy table has forgotten its stamp", func(w *world) {
+	tell(t, "once a busy table has forgotten its stamp, and the nodes its payment", func(w *world) {
 		w.pays(w.device(), w.dated(7))
 		w.crowd()
-		w.pays(w.device(), w.dated(7))
+		w.with(w.prune)
+		w.pays(w.device("a", "b"), w.dated(7))
 		w.oughtToHavePaidOnce()
 	}, smallTable)
 }
 
 func TestOpenAnEarlierReleasesDatedOrderTakesNoID(t *testing.T) {
-	tell(t, "with another date", func(w *world) {
-		w.enters(w.plain(w.dated(7)))
+	tell(t, "with a distant date, if it was signed long after its own", func(w *world) {
+		w.enters(w.plain(invoice(7).on(w.clock().Add(-time.Hour - time.Second))))
 		w.pays(w.device(), w.dated(7))
 		w.oughtToHavePaidOnce()
 	})
-	tell(t, "with padding", func(w *world) {
+	tell(t, "with odd padding", func(w *world) {
 		order := w.dated(7)
-		w.enters(w.plain(order.as(order.Key + " ")))
-		w.pays(w.device(), order.as(order.Key+" "))
+		w.enters(w.plain(order.as("   " + order.Key)))
+		w.pays(w.device(), order.as("   "+order.Key))
 		w.oughtToHavePaidOnce()
 	})
 }

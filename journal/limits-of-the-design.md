@@ -24,7 +24,7 @@ In each but the last, two runs look the same to those who must decide, and need 
 - **A batch can be final and gone, if every node that holds it loses its disk.** Those disks can fail just after their last message, and the anchor keeps only hashes. No later batch then becomes final. `TestOpenABatchThatAllItsHoldersLoseIsAnchored`
 - **A debt that is given two names is paid twice,** such as a wage that is paid by hand and is also a payroll's row. The chain keeps only hashes of names, so this looks just like two equal debts. Pay a debt under one ID everywhere. `TestOpenADebtWithTwoNamesPaysTwice`
 - **A dishonest node that you list under two URLs counts as two witnesses.** It can give two names, or none as release `babb51e` does, and then looks just like two nodes that agree. A signed name would not help, since anyone can make a follower's key. List nodes of different operators. `TestOpenANodeThatGivesNoNameOrTwoIsTwoWitnesses`
-- **An earlier release's dated order pays again with another date, or if release `babb51e` signed its ID with padding or in NFD.** A plain payment leaves no stamp, and keeps only a hash of its ID's bytes and its date. Finish such orders before you upgrade their payer. `TestOpenAnEarlierReleasesDatedOrderTakesNoID`
+- **An earlier release's dated order pays again with an unlikely date, or if release `babb51e` signed its ID with odd padding.** [Likely ones are tried](bugs/id-pays-again-where-no-stamp-shows-it.md). A plain payment leaves no stamp, and keeps only a hash of its ID's bytes and its date. Finish such orders before you upgrade their payer. `TestOpenAnEarlierReleasesDatedOrderTakesNoID`
 - **An undated ID or a payroll that release `babb51e` signed with padding or in NFD pays again, if its key migrates without that book.** The chain keeps only a hash of those bytes, so only the book can give the plain spelling its record. [Add the book](../docs/guides/migrating.md#2-migrate) when it turns up. `TestOpenOnlyABookShowsAnEarlySpelling`
 - **A caller's ID pays again with another date once its [stamp](../docs/transactions.md#orders) is forgotten,** which takes a day, or less on a busy chain. Those are the very calls that pay a debt which recurs, such as each month's `rent`. An ID from `NewID`, or one with no date, has no such limit. `TestOpenAnIDPaysAgainWithAnotherDate`
 - **Payments expire early if the clocks of the anchor and a quorum jump ahead together.** A jump looks just like slow clocks that are put right, and the chain's time can't go back, since wallets rely on its proofs of expiry. Each such payment is truly `dropped`. New ones expire too until real time catches up, unless they go by the nodes' `Date`, as the wallets do. `TestOpenAJointClockJumpExpiresPaymentsEarly`

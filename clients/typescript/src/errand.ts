@@ -1,6 +1,7 @@
 // The wallet's one loop: look, judge, sign and send, at one node after another. Nothing that it holds must outlive the call.
 
 import { glance } from "./accounts.js";
+import { refuseAliases } from "./aliases.js";
 import { type Chain, type Floor, floorNow } from "./chain.js";
 import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, NoGrant, Refusal, Unknown, Unsettled } from "./errors.js";
 import { retry, type Visit } from "./failover.js";
@@ -55,6 +56,7 @@ const goesOn = ({ state }: Look) => state === "unpaid" || state === "open";
 export class Errand {
   #floor: Floor | undefined;
   #checking: Promise<unknown> | undefined;
+  #searching: Promise<void> | undefined;
   /** The latest signing, which all nodes get until one says that it can't enter. */
   #signing: { hash: Hex; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
   #sent = false;
@@ -96,7 +98,13 @@ export class Errand {
   async draft(seen: Look, steps: Steps, maxFee = maxUint64): Promise<Draft> {
     const { name, opens = 0n } = this.question;
     await this.#checkHasCome(name.date, "the order is placed at");
+    await this.#refuseAliases(seen, steps);
     return this.#draftFrom(max(seen.records.second, name.made ? name.date : opens), seen, steps, maxFee);
+  }
+
+  async #refuseAliases(seen: Look, { like }: Steps): Promise<void> {
+    this.#searching ??= like && refuseAliases(this.chain, this.question.name, like, seen, this.signal);
+    await this.#searching;
   }
 
   async #checkHasCome(second: bigint, what: string): Promise<void> {
@@ -213,6 +221,7 @@ export class Errand {
     if (seen) {
       this.#checking ??= task.check?.(seen);
       await this.#checking?.catch(halt);
+      await this.#refuseAliases(seen, task.steps).catch(halt);
       const proposal = task.approved ?? (await this.#propose(seen, task).catch(halt));
       // The keyholders may have changed since an older proof.
       if (!proposal.isWithin(task.keys)) await this.#checkRecent(seen, signal);

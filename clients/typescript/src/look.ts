@@ -53,13 +53,15 @@ export interface Look {
   sponsor?: Pick<Look, "block" | "records">;
   /** A lasting order's. */
   record?: LastingOrder;
+  /** The table's, if the order has a date. */
+  floor?: bigint;
   /** The entry that ended a dated order, if the node still has it. */
   entry?: Proven;
   /** Why an order that has not ended can't go on. A later block may lift it. */
   bar?: Error | undefined;
 }
 
-const stampSeconds = 86_400n;
+export const stampSeconds = 86_400n;
 /** A proof of an old date has a part for every span of the table since. */
 const oldSpans = { mostBytes: 65 << 20, heldMs: 10_000 };
 
@@ -89,7 +91,7 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
   const route = routeOfGrants(name.grant, question.steps?.grant && key, ...ends) + ofID + ofDate;
   const { said, covers, block, records } = await proveRecords(chain, visit, name.payer, route, name.date ? oldSpans : {});
-  const found: Pick<Look, "state" | "record" | "entry"> = name.date
+  const found: Pick<Look, "state" | "record" | "entry" | "floor"> = name.date
     ? ((await byEntry(chain, visit, question, said)) ?? byTable(question, said, covers.first))
     : byRecord(question, records);
   // A payroll that has begun beside an old one may be cancelled, and may not go on.
@@ -140,14 +142,18 @@ const describe = ([first, ...more]: Transfer[]) =>
     ? `of ${first.amount} to ${first.to} with reference ${first.reference}`
     : `of ${more.length + 1} transfers`;
 
-function byTable({ name, steps }: Question, { table, batch }: Answer, firstHeight: bigint): Pick<Look, "state"> {
+function byTable({ name, steps }: Question, { table, batch }: Answer, firstHeight: bigint): Pick<Look, "state" | "floor"> {
   if (!table) throw new Refusal("gone", "it keeps no table of orders from the order's date", firstHeight);
-  const { verdict } = new View(table, batch, name.payer).find(orderKeyOf(name), name.date);
+  const view = new View(table, batch, name.payer);
+  const { verdict } = view.find(orderKeyOf(name), name.date);
   if (verdict === "barred" || verdict === "stopped")
     throw new OldOrder(name.key, "is dated before its key's conversion, so a payment by nonce may have paid it");
   if (verdict === "paid" && steps)
     throw new Refusal("gone", "something has paid this order, and its terms are pruned", firstHeight);
-  return { state: ({ open: "unpaid", paid: "paid", voided: "cancelled", failed: "dropped" } as const)[verdict] };
+  return {
+    state: ({ open: "unpaid", paid: "paid", voided: "cancelled", failed: "dropped" } as const)[verdict],
+    floor: view.floor,
+  };
 }
 
 /** That an ID is free needs no proof, since the ledger checks. */

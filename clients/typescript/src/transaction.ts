@@ -52,6 +52,8 @@ export interface Signature {
 
 /** Steps are all that an order does, ready to be signed under any envelope. */
 export interface Steps extends Pick<Step, "grant" | "ends" | "control"> {
+  /** The first of its transfers, by which like payments are sought. */
+  like?: Transfer | undefined;
   encoded: Uint8Array[];
   paths: Hex[][];
   root: Hex;
@@ -106,7 +108,16 @@ export function doing(...steps: Step[]): Steps {
   const total = steps.reduce((sum, { transfers = [] }) => transfers.reduce((sum, { amount }) => sum + amount, sum), 0n);
   if (total > maxUint64) throw new RangeError("the amounts add up to more than 2⁶⁴ − 1");
   const [encoded, { grant, ends = [], control }] = [steps.map(encodeStep), steps[0] ?? {}];
-  return { encoded, total, grant, ends, control, ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))) };
+  const like = steps[0]?.transfers?.[0];
+  return {
+    like,
+    encoded,
+    total,
+    grant,
+    ends,
+    control,
+    ...merklePaths(encoded.map((step) => digestBytes("kestrel/step/v1", step))),
+  };
 }
 
 function encodeStep({ transfers = [], cancels, grant, ends = [], control }: Step, number: number): Uint8Array {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -78,6 +79,24 @@ func TestGoAndTypeScriptRepeatEachOthersOrders(t *testing.T) {
 		w.want(script("pay", client.Order{Key: "rent", Placed: time.Now().Add(-time.Hour), Amount: 10}), "KeyReused")
 	})
 	stories.Wait()
+	wantReceived(t, net, 14)
+}
+
+func TestStrangersDoNotShortenAnIDsDay(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}, BlockInterval: 200 * time.Millisecond, OrderTable: 8})
+	w, c, placed := newWorker(t, net, 0), net.Client(), time.Now()
+	pay := func(key string, date time.Time) string {
+		return fmt.Sprintf(`wallet.pay({key: %q, placed: new Date(%d), to: bob, amount: 7n}).then((o) => o.state)`, key, date.UnixMilli())
+	}
+	w.want(pay("rent", placed), "paid")
+	devnettest.Eventually(t, "the table to forget the stamp", func() bool {
+		must.Get(c.Wallet(devnettest.Wallet(1)).Pay(net.Context, client.Order{Key: client.NewID(), To: devnettest.Wallet(2).Public(), Amount: 1}, client.Final))
+		_, err := c.Show(net.Context, devnettest.Wallet(0).Public(), client.Order{Key: "rent"})
+		return err == nil
+	})
+	w.want(pay("rent", time.Now()), "KeyReused")
+	w.want(pay("deposit", time.Now()), "paid")
 	wantReceived(t, net, 14)
 }
 

@@ -5,7 +5,7 @@ import { formerPayrollKeyOf } from "../../src/transaction.js";
 import version4 from "../testdata/10d83d2.json" with { type: "json" };
 import version3 from "../testdata/bc27dc4.json" with { type: "json" };
 import { payer } from "./ledger.js";
-import { briefly, byNonce, fails, order, plainly, type Scene, type Stories, same, to } from "./scene.js";
+import { briefly, byNonce, day, fails, order, plainly, type Scene, type Stories, same, to } from "./scene.js";
 
 interface Exported {
   orders: { id: string; state: string; payment?: { nonce: string } }[];
@@ -102,6 +102,17 @@ export const former: Stories = {
     await fails(s.wallet.rest(payroll), /^OldOrder/);
     s.cluster.nodes[0].stranded = undefined;
     await s.paid("1,2,3");
+  },
+
+  async "an old dated order is not paid again with a near date or a likely spelling, though next month's is"(s) {
+    for (const [n, key] of ["k1", "k2 ", "cafe\u0301"].entries()) await s.enter(s.plainly(s.dated(n + 1, { key })));
+    const again = () => s.open().pay(order(1, { placed: new Date(s.time.now) }));
+    await fails(again(), /^KeyReused.*another date or spelling/);
+    await s.later(2 * day);
+    await fails(s.open().pay(s.dated(2, { key: "k2 " })), /^KeyReused/);
+    await fails(s.open().draft(s.dated(3, { key: "caf\u00e9" })), /^KeyReused/);
+    await again();
+    await s.paid("1,2,3,1");
   },
 
   async "a correction pays no debt of an earlier release again"(s) {

@@ -90,6 +90,8 @@ type Setup struct {
 	Absent int
 	// Wallets are funded, and never fewer than ten.
 	Wallets int
+	// OrderTable is how many records the table keeps, if not the default.
+	OrderTable int
 	// Configure, if not nil, changes every node's config.
 	Configure func(*home.Config)
 	// Proxied sends the links between nodes through proxies, which CutOff needs. Only Linux allows it.
@@ -107,7 +109,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 	anchor, places, links := place(t, setup)
 	plan, err := testnet.NewPlan(testnet.Rules{
 		Wallets: max(setup.Wallets, 10), Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: cmp.Or(setup.BlockInterval, 500*time.Millisecond),
-		MaxBatch: 1000, Stakes: setup.Stakes,
+		MaxBatch: 1000, OrderTable: setup.OrderTable, Stakes: setup.Stakes,
 	}, anchor, places)
 	must.Pass(t, err)
 	dir, config := t.TempDir(), home.DefaultConfig()
