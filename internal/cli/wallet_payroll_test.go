@@ -249,6 +249,14 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 			t.Errorf("the statement has %d lines; want one for each row, and one for each cancel", len(lines)-2)
 		}
 	})
+	run("a cancelled payroll's other rows pay as its correction advises", func(_ *testing.T, s shell, payee string) {
+		s.write("pay.csv", longPayroll(payee, 1002))
+		s.isHalfPaid(net, "pay.csv", "june")
+		s.fails("wallet cancel --name june", "too late")
+		s.fails("wallet rest --file pay.csv --name june", "pay.rest.csv has the 2 rows")
+		s.says("wallet pay --file pay.rest.csv", "paid now 2")
+		s.hasFinal(payee, 1002)
+	})
 	run("a clerk who thinks better of paying duplicates", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 1)+payee+",2,\n")
 		s.fails("wallet pay --file pay.csv", "equal rows: 2 rows, at line 4, 5")

@@ -55,10 +55,11 @@ func (r *payrollRun) payRest(ctx context.Context) error {
 	}
 	r.Name, r.corrected = &rest.Name, client.LineTo(name)
 	r.file.keepOnly(rest.Rows)
+	// What has ended is noted with only the rows that have paid, so that no later sheet is doubted for the others.
+	_ = r.record.close(&note{ID: name, Rows: marksOf(slices.Collect(maps.Values(r.file.settled)))}, true) // it is only a help
 	for _, n := range notes {
-		if hasPaid := slices.Contains(r.corrected, n.ID); hasPaid || (n.ID == rest.Name && len(rest.Rows) == 0) {
-			n.Rows = marksOf(slices.Collect(maps.Values(r.file.settled)))
-			err = errors.Join(err, r.record.close(n, hasPaid))
+		if slices.Contains(r.corrected, n.ID) || (n.ID == rest.Name && len(rest.Rows) == 0) {
+			err = errors.Join(err, r.record.close(n, false))
 		}
 	}
 	if err != nil {
