@@ -11,7 +11,7 @@ Testers showed that [the replay](replay.md) guarded less than the manual said. T
 | Lower `Passed` to the hole | After the next silence nothing raises it, so a third return resumes nothing. |
 | **When an instalment fills the first hole** (tried) | It needs no new field. `Window` says which holes this pause has yet to wait for. |
 
-The allowance is unchanged, since it is what bounds a hostile old set. Each death of a holder spends 12 s of it.
+Each death of a holder spends 12 s of the allowance, which is what bounds a hostile old set. With the old allowance, the tester's script still lost its payment in one run of two, since the resumed pause ran out on a slow link. The bound of 35 s counts 16 s for the carry, of which a carry that finds no holder takes 4.5. Giving the pauses all the rest (tried) let a slow drip hold payments up for 49 s against a limit of 46, since 14 s went to instalments after the pause. So they get 8 s of it, and once the allowance is spent, new orphans are read only every ten batches. An allowance that grew back with time would let holders die without end, but a hostile old set could then hold payments up for all 70 minutes.
 
 ## How long an order waits behind a hole
 

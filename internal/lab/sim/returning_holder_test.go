@@ -51,3 +51,35 @@ func TestAHolderThatDiesAndReturnsLosesNoPaymentToARival(t *testing.T) {
 		w.within(time.Minute, "every revoked payment is back", func() bool { return w.allEntered(revoked) })
 	})
 }
+
+// The holder's peers have a snapshot that it could skip to, and every block before it too.
+func TestALateHolderSaysThatABeatenPaymentIsDropped(t *testing.T) {
+	t.Parallel()
+	once(t, 0, func(p *plan) { blockedOrphans(p); p.retainFor = time.Hour }, func(w *world) {
+		holder, revoked := w.revokeBursts(0)
+		beaten := revoked[0]
+		w.commitAt(w.nodes[4], w.signPayment(2, chain.Payment{To: beaten.To, Amount: beaten.Amount + 1, Expires: beaten.Expires}))
+		for nonce := range uint64(40) {
+			w.commitAt(w.nodes[4], w.smallPayment(3, nonce))
+		}
+		holder.start()
+		w.within(time.Minute, "its holder calls it dropped", func() bool { return statusAt(holder, beaten).Reason == chain.ReasonReplaced })
+	})
+}
+
+// The holder's link is slow, so it earns no time back, and the silence has used up what every replay gets.
+func TestAResumedPauseGetsTheTimeThatTheCarryLeft(t *testing.T) {
+	t.Parallel()
+	once(t, 0, forRevocation, func(w *world) {
+		r := w.revokePayments(40)
+		r.startSlowly(4700 * time.Millisecond)
+		w.within(time.Minute, "the replay begins", func() bool { return len(w.committedPayments()) > 0 })
+		r.holder.kill()
+		w.within(time.Minute, "the pause ends", func() bool { return !w.isPaused() })
+		back := len(w.committedPayments())
+		r.holder.start()
+		w.within(time.Minute, "the replay goes on", func() bool { return len(w.committedPayments()) > back })
+		w.within(time.Minute, "the pause ends again", func() bool { return !w.isPaused() })
+		w.expect(len(w.committedPayments()) == len(r.revoked), "it ended with %d payments back", len(w.committedPayments()))
+	})
+}

@@ -91,8 +91,10 @@ func (d *door) admit(now chain.Time, lot ledger.Lot) []history.Answer {
 	}
 	answers := admission.End(d.pendingRoomFor(lot.Room()))
 	for i, refusal := range admission.Refusals {
-		// One that the pool has let go is pending still, so the client must hear if it is refused when it comes again.
-		if answers[i].Err == nil && answers[i].Receipt.Status == chain.StatusPending && errors.Is(refusal, pool.ErrFull) {
+		// One that the pool or the replay has let go keeps its receipt, so the client must hear if it is refused when it comes again.
+		status := answers[i].Receipt.Status
+		leftOut := refusal != nil && status == chain.StatusReverted && d.Pool.IsLeftOut(now, &lot.Payments[i])
+		if answers[i].Err == nil && (leftOut || (status == chain.StatusPending && errors.Is(refusal, pool.ErrFull))) {
 			answers[i] = history.Answer{Err: refusal}
 		}
 	}

@@ -129,7 +129,13 @@ func (w *receiptWatch) isAnswered() bool {
 // addReason leaves out a payment that is pending only because its batch is not yet announced, which the pool may never have had.
 // During a reset it leaves out all, since the pool may have let one go for a batch that is about to be carried.
 func (pr *prover) addReason(record *history.Record) {
-	if record.Receipt.Status != chain.StatusPending || pr.History.Resetting() {
+	if pr.History.Resetting() {
+		return
+	}
+	if record.Receipt.Status == chain.StatusReverted && pr.Pool.IsLeftOut(pr.Now(), &record.Payment) {
+		record.Receipt.Reason = chain.ReasonGivenUp
+	}
+	if record.Receipt.Status != chain.StatusPending {
 		return
 	}
 	if _, postedHere := pr.History.Remembered(record.Receipt.ID); postedHere {

@@ -195,6 +195,25 @@ func TestAnArchiveTellsATransactionFromItsRival(t *testing.T) {
 	}
 }
 
+// A later order has taken the money of one that was revoked, and the replay has ended without it.
+func TestATransactionThatTheReplayHasLeftOutSaysSo(t *testing.T) {
+	n := newOrderNode(t, 0)
+	first := n.transaction(0, "shop", n.to(9, historytest.Balance/2))
+	n.enter(first)
+	n.Reset()
+	n.enterForGood(n.transaction(0, "rent", n.to(8, historytest.Balance/2)))
+	n.wantTransaction(first, chain.StatusReverted, "")
+
+	n.server.Pool.NoteReviewed(true)
+	n.wantTransaction(first, chain.StatusReverted, chain.ReasonGivenUp)
+	wantRefusal(t, n.postBytes(first.Bytes()), http.StatusUnprocessableEntity, api.CodeRefused, "")
+	n.enter(n.transaction(1, "loan", n.to(0, 100)))
+	if r := decode[chain.Receipt](t, n.postBytes(first.Bytes())); r.Status != chain.StatusReverted {
+		t.Errorf("once it is covered, a post gets %+v", r)
+	}
+	n.wantTransaction(first, chain.StatusReverted, "")
+}
+
 func TestARevokedTransferFollowsItsTransaction(t *testing.T) {
 	n := newOrderNode(t, 0)
 	moved, same, cancelled := n.transaction(0, "moved", n.to(9, 1)), n.transaction(1, "same", n.to(9, 2)), n.transaction(2, "cancelled", n.to(9, 3))

@@ -58,6 +58,14 @@ func (p *Pool) NoteReplaying(replaying bool) { p.replaying.Store(replaying) }
 // Replaying reports what NoteReplaying was last told.
 func (p *Pool) Replaying() bool { return p.replaying.Load() }
 
+// NoteReviewed says whether Reserve has been given every revoked payment that the replay may yet bring back.
+func (p *Pool) NoteReviewed(reviewed bool) { p.reviewed.Store(reviewed) }
+
+// IsLeftOut reports that nothing here brings back a revoked transaction which may still enter. No other payment is ever left out.
+func (p *Pool) IsLeftOut(now chain.Time, revoked *chain.Payment) bool {
+	return revoked.Attached != nil && p.reviewed.Load() && p.whyOrder(now, revoked) == chain.ReasonGivenUp
+}
+
 // isOwed reports that the replay may bring a payment back, though the pool does not hold it.
 func (p *Pool) isOwed(payment *chain.Payment) bool {
 	return p.Replaying() || p.reserved.Load().slots[slotOf(payment)]

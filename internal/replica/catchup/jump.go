@@ -63,6 +63,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return 0, false
 	case goal.Accounts == 0 && m.lowest() == &m.backfill:
 		return have, true // edits to the loan cost less than reading the opening balances
+	case offered && goal.OwesReceipts != nil && goal.OwesReceipts():
+		return 0, false
 	case published.Height == 0:
 		return have + between/8, true
 	}

@@ -69,6 +69,8 @@ type Goal struct {
 	Starting bool
 	// Follower says that no quorum waits for this node, and Needed that the validators may wait for its orphans.
 	Follower, Needed bool
+	// OwesReceipts, if set, reports that the node has committed payments which are off the chain. Only the blocks since show what beat them.
+	OwesReceipts func() bool
 	// Lacking is the stake of the validators that have told a follower, which keeps no links to them, that they lack its next batch.
 	Lacking chain.Stake
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.

@@ -85,7 +85,7 @@ func (f *Fetcher) Step() {
 		Follower: !set.Has(f.Self) && !f.Net.Joining(), DiskFull: f.Upkeep.Disk().Full, NoRoomForBlocks: !f.Upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !f.Upkeep.HasRoomToJump(), Archive: f.Archive.Kept(), Unarchived: f.unarchived(),
 		Starting: !f.Ready.State().Ready && !f.Ready.State().Voting, Needed: f.Links.StillNeeded(), Room: f.Upkeep.UntilFull(), Lacking: f.Tree.Lacking(),
-		Partial: f.Store.PartialSnapshot(), JumpReplacesLedger: f.Upkeep.JumpReplacesLedger(),
+		Partial: f.Store.PartialSnapshot(), JumpReplacesLedger: f.Upkeep.JumpReplacesLedger(), OwesReceipts: f.Orphans.OwesReceipts,
 		Stale: func(tip chain.BatchRef) bool { return !f.Store.MayReplaceFiles(tip) },
 	})
 	if work.Commits != nil {

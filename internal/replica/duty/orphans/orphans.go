@@ -3,6 +3,8 @@
 package orphans
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
@@ -99,6 +101,7 @@ func (o *Orphans) Step() {
 	})
 	o.Clock.Reached(out.Wake)
 	o.Pool.NoteReplaying(o.Replay.Busy())
+	o.Pool.NoteReviewed(o.Replay.HasReviewedAll())
 	o.Pool.NoteUnheard(o.unheard())
 	if out.Report != nil {
 		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes
@@ -135,4 +138,15 @@ func (o *Orphans) announceParted() {
 		o.untold = false
 		o.Orphaned(o.Chain.OffChain(o.Book.Tips(chain.Precommit)))
 	}
+}
+
+// OwesReceipts reports that this node has committed payments on a fork that has not expired, and has yet to see them carried.
+func (o *Orphans) OwesReceipts() bool {
+	var tips []chain.BatchRef
+	for _, c := range o.Replay.Keeper.Unsettled() {
+		if c.Step == chain.Precommit && !o.Book.Expired(c.Header.Fork) {
+			tips = append(tips, c.Header.Tip)
+		}
+	}
+	return slices.ContainsFunc(o.Chain.OffChain(tips), func(h chain.BatchHeader) bool { return h.Count > 0 })
 }

@@ -106,6 +106,7 @@ func (m *Machine) advance() {
 	}
 	m.refreshRoute()
 	m.countTime(m.view.Now)
+	m.cfg.Credit.NoteOverrun(m.clock.spent - reportWait)
 	missing := m.missing()
 	if !missing.ID.IsZero() && m.clock.behind >= fetchWait {
 		m.giveUp(missing)

@@ -210,6 +210,12 @@ func (m *Machine) LacksHeaders() bool { return len(m.lacks) > 0 }
 // AwaitsReview reports that the pool has yet to hear which payments wait, so that a fresh batch could hold their rivals.
 func (m *Machine) AwaitsReview() bool { return m.memory.awaitsReview() }
 
+// HasReviewedAll reports that this node has read every orphan, and that the pool knows which of their payments still wait.
+func (m *Machine) HasReviewedAll() bool {
+	poolTrails := m.memory.held > 0 && (m.memory.dirty || m.memory.reviewing)
+	return !m.view.Carrying() && !m.unsure && !m.LacksOrphans() && !poolTrails
+}
+
 // Recalls reports that the ledger lists payments that wait, which this node has had no time to read again since it started.
 // Its fresh batches must then be empty, since it can't tell their rivals.
 func (m *Machine) Recalls() bool { return m.recalls }

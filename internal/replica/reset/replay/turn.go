@@ -16,8 +16,8 @@ const (
 	revisitAfter = 15 * time.Second
 	// A proposer asks for more allowance only once so little is left, since voters may differ on it.
 	lowAllowance = 8 * time.Second
-	// tipsApart is how many batches come between new tips once the allowance is spent. A later tip covers the earlier ones.
-	tipsApart = 10
+	// newsApart is how many batches come between instalments with news once the allowance is spent. A later one covers the earlier ones.
+	newsApart = 10
 	// laterForkWait is well within a silence.
 	laterForkWait = 8 * time.Second
 	// largestPlain is for a batch that must cross the links. A holder, which reads far faster than it can send, takes a quarter.
@@ -113,7 +113,7 @@ func (t *Turn) choose(round Round) (tries []Try) {
 	if !pauses && !t.hasPlace(round) {
 		tries = slices.DeleteFunc(tries, func(try Try) bool { return !t.beginsPause(&try) })
 	}
-	tries = slices.DeleteFunc(tries, t.tipTooSoon)
+	tries = slices.DeleteFunc(tries, t.newsTooSoon)
 	if pauses && round.Due {
 		tries = append(tries, t.wait(round))
 	}
@@ -186,10 +186,10 @@ func (t *Turn) hasPlace(round Round) bool {
 	return round.Failed == 0 && !slices.ContainsFunc(t.ledger.Owed, func(a chain.Arrears) bool { return a.Last.Seq+between >= next })
 }
 
-// tipTooSoon keeps an old set that shows one more orphan each round from taking every third turn for ever.
-func (t *Turn) tipTooSoon(try Try) bool {
+// newsTooSoon keeps an old set that shows or sends one more orphan each round from taking every third turn for ever.
+func (t *Turn) newsTooSoon(try Try) bool {
 	a := t.ledger.Owed.Of(try.Fork)
-	return try.SetsTip() && a != nil && a.Used >= max(a.Allowance, try.Allowance) && t.ledger.Tip.Seq < a.Came.Seq+tipsApart
+	return a != nil && (try.SetsTip() || try.Last >= a.Next) && a.Used >= max(a.Allowance, try.Allowance) && t.ledger.Tip.Seq < a.Came.Seq+newsApart
 }
 
 func (t *Turn) beginsPause(try *Try) bool {

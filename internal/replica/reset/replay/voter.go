@@ -85,7 +85,11 @@ func (v *Voter) allowance(fork chain.Fork) time.Duration {
 	if fork >= v.view.Fork || (v.book.Best(fork, nil) == nil && !slices.ContainsFunc(v.proposed, func(c *chain.Certificate) bool { return c.Header.Fork == fork })) {
 		return 0
 	}
-	return ledger.LeastAllowance + v.credits.For(v.view, fork).Left()
+	credit := v.credits.For(v.view, fork)
+	if !v.in.Resumes {
+		return ledger.LeastAllowance + credit.Left()
+	}
+	return ledger.LeastAllowance + credit.Left() + credit.Spare()
 }
 
 func (v *Voter) judgeTip(l *line, in *chain.Instalment) view.Verdict {

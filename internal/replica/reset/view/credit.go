@@ -12,7 +12,18 @@ import (
 type Credit struct {
 	opened bool
 	left   time.Duration
+	// overrun is how long the carry has waited beyond its wait for reports, which every carry with no holder takes.
+	overrun time.Duration
 }
+
+// spareWait is less than a carry may overrun. The replay's pauses get what it leaves of that, so the two have one bound.
+const spareWait = 8 * time.Second
+
+// NoteOverrun takes the carry's so far.
+func (c *Credit) NoteOverrun(overrun time.Duration) { c.overrun = max(overrun, 0) }
+
+// Spare returns what is left of spareWait. A node that did not see the carry agrees with those that found no holder.
+func (c *Credit) Spare() time.Duration { return max(spareWait-c.overrun, 0) }
 
 // Open waits for the header of the batch that the carry begins at, which a cold node must fetch.
 func (c *Credit) Open(v *View) { c.open(v, v.Fork) }
@@ -22,7 +33,7 @@ func (c *Credit) open(v *View, fork chain.Fork) {
 		return
 	}
 	if origin, found := v.Batches.Find(v.originOf(fork).Tip.ID); found {
-		*c = Credit{opened: true, left: v.OpenedAt(fork).Sub(origin.Header.Time)}
+		c.opened, c.left = true, v.OpenedAt(fork).Sub(origin.Header.Time)
 	}
 }
 
