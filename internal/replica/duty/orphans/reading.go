@@ -54,7 +54,7 @@ func (o *Orphans) review(review *replay.Review) {
 	var left []*ledger.Orphan
 	o.Jobs.Run(jobs.Ledger, "see which revoked payments are still open", func() (err error) {
 		if left, err = o.Store.StillOpen(review.Tip, review.Orphans); err == nil && review.Reserves {
-			o.Pool.Reserve(left)
+			o.Pool.Reserve(review.Reserved(left))
 		}
 		return headstate.UnlessSettled(err)
 	}, func() { review.Done(left) })

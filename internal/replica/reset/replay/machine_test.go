@@ -216,3 +216,20 @@ func TestWhatWasSettledIsReadAgainIfAResetUndoesThat(t *testing.T) {
 		}
 	}
 }
+
+// The arrears' tip follows the node's orphans, and nobody serves its header. What is open in them has been left out.
+func TestAnOrphanThatTheArrearsSeemToHaveSettledReservesNothing(t *testing.T) {
+	for settled, want := range map[bool]int{true: 0, false: 8} {
+		r := newRig(t)
+		headers, _ := r.part(2, 4, true)
+		r.owe(headers, func(a *chain.Arrears) {
+			a.Tip = chain.BatchRef{ID: chain.Hash{7}, Seq: a.Tip.Seq + 1}
+			if settled {
+				a.Next = a.Tip.Seq + 1
+			}
+		})
+		if r.reserved != want {
+			t.Errorf("with the arrears settled: %t, %d payments are reserved", settled, r.reserved)
+		}
+	}
+}

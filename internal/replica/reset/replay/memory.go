@@ -40,8 +40,20 @@ type Review struct {
 	Orphans []*ledger.Orphan
 	// Reserves says that the pool is to keep the rest, and no others, from their rivals.
 	Reserves bool
+	// leftBehind says of each orphan that its payments are not kept from them after all.
+	leftBehind []bool
 	// Done takes what is left of each, or nil if the ledger could not go to the tip.
 	Done func([]*ledger.Orphan)
+}
+
+// Reserved returns those of what is left of the orphans that the pool is to guard.
+func (r *Review) Reserved(left []*ledger.Orphan) (reserved []*ledger.Orphan) {
+	for i, o := range left {
+		if !r.leftBehind[i] {
+			reserved = append(reserved, o)
+		}
+	}
+	return reserved
 }
 
 // memory decides which orphans are kept read. A hostile old set can make any number, so those that the next instalments need come first.
@@ -177,6 +189,7 @@ func (m *memory) nextReview() *Review {
 	m.byNeed(func(b wanted) {
 		if a := m.ledger.Owed.Of(b.fork); b.open != nil && (review.Reserves || (a == nil && !b.reviewed) || (a != nil && b.header.Seq < a.Next)) {
 			chosen, review.Orphans = append(chosen, b.parted), append(review.Orphans, b.open)
+			review.leftBehind = append(review.leftBehind, a != nil && m.seemsSettled(a, b.header.Seq))
 		}
 	})
 	fresh := m.dirty
@@ -192,6 +205,13 @@ func (m *memory) nextReview() *Review {
 		}
 	}
 	return review
+}
+
+// seemsSettled reports that the arrears have settled an orphan with this number, and that no header says whether it is this one.
+// Nobody need serve headers once all is settled, and a transaction that was left out would bar its payer until it expired.
+func (m *memory) seemsSettled(a *chain.Arrears, seq uint64) bool {
+	l := m.lineThrough(a.Fork, a.Tip)
+	return l != nil && !l.whole && a.From <= seq && seq < min(l.first(), a.Tip.Seq) && !a.Owes(seq)
 }
 
 func (m *memory) noteReview(review *Review, chosen []*parted, left []*ledger.Orphan, fresh bool) {

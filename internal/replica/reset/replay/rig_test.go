@@ -85,7 +85,9 @@ func (r *rig) doReview(review *Review) {
 		if r.closed[o.Seq] {
 			left[i] = &ledger.Orphan{Seq: o.Seq}
 		}
-		open += left[i].Len()
+	}
+	for _, o := range review.Reserved(left) {
+		open += o.Len()
 	}
 	if review.Reserves {
 		r.reserved = open
