@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -55,6 +56,8 @@ type Client struct {
 	escrow *remote.Client
 	rows   *provedRows
 	log    *slog.Logger
+	// amended is the last proven book of rules.
+	amended atomic.Pointer[provenRules]
 	// trustsOne says that one witness was asked for, and is not just all that there is.
 	trustsOne bool
 }

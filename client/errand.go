@@ -101,7 +101,7 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 		switch spent = err; {
 		case errors.Is(err, errRevokedGap):
 			return finding{}, errors.Join(err, nodes.Plain(e.unblock(ctx, draft)))
-		case err != nil && !isSpent(err):
+		case err != nil && !e.order.isSpent(err):
 			return finding{}, err
 		case proven != nil:
 			found.Outcome, err = e.order.judgeEntry(*proven)
@@ -123,6 +123,11 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 	if outcome.goesOn() && e.signer != nil {
 		if sponsor := e.order.envelope.Sponsor; sponsor != nil {
 			if seen.sponsor, err = e.client.lookAtRights(ctx, turn, sponsor, e.now); err != nil {
+				return finding{}, err
+			}
+		}
+		if e.order.paysFeesInForce {
+			if seen.rules, err = e.client.rulesIn(ctx, turn.Node, seen); err != nil {
 				return finding{}, err
 			}
 		}

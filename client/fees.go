@@ -62,6 +62,13 @@ func (c *Client) Rules(ctx context.Context) (rules Rules, err error) {
 	return rules, err
 }
 
+// FeeToPay returns the most that a lasting order of some transfers costs in the next 20 minutes, if one key signs it.
+func (c *Client) FeeToPay(ctx context.Context, transfers []tx.Transfer) (uint64, error) {
+	p := &Preview{PayrollOutcome: PayrollOutcome{State: Unpaid}}
+	err := c.priceIn(ctx, p, transfers, len(transfers))
+	return p.Fees, err
+}
+
 // CollectsFees reports whether an address is paid the chain's fees, which no history lists, and whether it ever was.
 func (c *Client) CollectsFees(ctx context.Context, address chain.Key) (now, ever bool, err error) {
 	book, err := c.provenBook(ctx, c.trust.FloorNow(ctx).Final)
@@ -124,6 +131,39 @@ func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Heig
 		return nil, nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
 	}
 	return book, enacted, err
+}
+
+// provenRules are those in force after the amendments with some hash.
+type provenRules struct {
+	amendments chain.Hash
+	inForce    chain.LedgerRules
+}
+
+// rulesIn returns those in force as of a sight, or later. It asks the node only if they have changed since it last did.
+func (c *Client) rulesIn(ctx context.Context, node string, seen *sight) (chain.LedgerRules, error) {
+	if seen.amendments.IsZero() {
+		return c.nodes.Genesis.LedgerRules(), nil
+	} else if known := c.amended.Load(); known != nil && known.amendments == seen.amendments {
+		return known.inForce, nil
+	}
+	book, _, err := c.rulesAt(ctx, node, seen.block.Height)
+	if err != nil {
+		return chain.LedgerRules{}, nodes.Plain(err)
+	}
+	c.amended.Store(&provenRules{book.Amendments.Hash(), book.Rules()})
+	return book.Rules(), nil
+}
+
+// mostFee is what the dearest step would cost if each of its operations opened an account or a record.
+func mostFee(rules chain.LedgerRules, draft *tx.Draft, steps []tx.Step) (most uint64) {
+	for i := range steps {
+		openings := steps[i].Len()
+		if draft.Envelope().Lasting() {
+			openings++
+		}
+		most = max(most, addCapped(timesCapped(rules.Fee, draft.Weight(i)), timesCapped(rules.OpeningFee, openings)))
+	}
+	return most
 }
 
 // finalRules has one node prove the rules of every batch up to its final block.

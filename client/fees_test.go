@@ -30,9 +30,11 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 		net.ChangeRules(set)
 		devnettest.Eventually(t, "the change to be anchored", func() bool { return must.Get(c.Rules(ctx)).InForce.Fee == fee })
 	}
-	pay(bob)
+	first := pay(bob)
 	change(5, chain.Settings{"fee": "5", "opening_fee": "100", "fee_account": collector.String(), "max_batch": "2"})
-	pay(bob)
+	if before, after := first.Transaction.Envelope().MaxFee, pay(bob).Transaction.Envelope().MaxFee; before != 1 || after != 105 {
+		t.Errorf("it has signed for fees of %d, and then of %d", before, after)
+	}
 	opening := pay(keys.Generate().Public())
 
 	newcomer := keys.Generate().Public()
@@ -87,5 +89,29 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	}
 	if s, err := c.Statement(ctx, collector, last.Receipt.Time, math.MaxInt64); err != nil || s.Opening != 110 || s.Closing != 120 {
 		t.Errorf("once it has stopped collecting, it has %+v, %v", s, err)
+	}
+}
+
+func TestAWalletSignsAnewWhenTheFeesRiseAndAProposalDoesNotPayThem(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	c, key := net.Client(), devnettest.Wallet(0)
+	order := client.Order{Key: "rent", To: devnettest.Wallet(1).Public(), Amount: 10}
+	_, err := c.WalletAt(client.Access{Account: key.Public()}).Pay(net.Context, order, client.Final)
+	unsigned, _ := errors.AsType[*client.Unsigned](err)
+	must.Pass(t, unsigned.Proposal.Approve(net.Context, client.Held(key)))
+
+	wallet, signedFor := c.Wallet(key), []uint64{}
+	wallet.Sending = func(signed *tx.Signed) {
+		if signedFor = append(signedFor, signed.Envelope().MaxFee); len(signedFor) == 1 {
+			net.ChangeRules(chain.Settings{"fee": "5"})
+			devnettest.Eventually(t, "the change to be anchored", func() bool { return must.Get(c.Rules(net.Context)).InForce.Fee == 5 })
+			if _, err := c.SendProposal(net.Context, unsigned.Proposal, client.Final); !errors.Is(err, tx.RefusedMaxFee) {
+				t.Errorf("the proposal gives %v", err)
+			}
+		}
+	}
+	if o, err := wallet.Pay(net.Context, order, client.Final); err != nil || o.State != client.Paid || !slices.Equal(signedFor, []uint64{1, 5}) {
+		t.Errorf("it is %s, after signings for %v: %v", o.State, signedFor, err)
 	}
 }

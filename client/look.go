@@ -23,6 +23,9 @@ type sight struct {
 	block    chain.Header
 	cutover  uint64
 	settings tx.Settings
+	// amendments is the hash of the changes of rules, and rules is what they leave, if the order is to be signed for the fees in force.
+	amendments chain.Hash
+	rules      chain.LedgerRules
 	// grant is the one that the order is signed under. Its Amount is 0 if there is none.
 	grant tx.Granted
 	// sponsor is the sight of that account, if the order has one and has not ended.
@@ -150,7 +153,7 @@ func (c *Client) proveRecords(ctx context.Context, turn *nodes.Turn, address cha
 	}
 	answered()
 	c.trust.NoteProven(&s.block, true)
-	s.cutover = s.settings.Cutover(s.Account)
+	s.cutover, s.amendments = s.settings.Cutover(s.Account), answer.Proof.Rules
 	return &answer.Records, s, nil
 }
 

@@ -27,6 +27,12 @@ func isSpent(err error) bool {
 			tx.RefusedSigners, tx.RefusedNoGrant, tx.RefusedEnded}, refusal.Refusal))
 }
 
+// isSpent also counts a rise of the fees, unless the caller has set a limit.
+func (s *subject) isSpent(err error) bool {
+	refusal, refused := errors.AsType[*Refusal](err)
+	return isSpent(err) || refused && s.paysFeesInForce && refusal.Refusal == tx.RefusedMaxFee
+}
+
 // explainRefusal leaves a *Refusal in an error only if nothing was signed, since a node may keep what it claims to refuse.
 func explainRefusal(err error, signed bool) error {
 	refusal, refused := errors.AsType[*Refusal](err)

@@ -85,6 +85,11 @@ func (s *subject) draft(steps []tx.Step, since uint64, seen *sight) (*tx.Draft, 
 		e.Sponsor = new(*e.Sponsor)
 		e.Sponsor.Keyholders, e.Expiry = seen.sponsor.signers(*e.Sponsor), min(e.Expiry, cmp.Or(seen.sponsor.grant.End, tx.Never))
 	}
+	draft, err := tx.NewDraft(e, steps...)
+	if err != nil || !s.paysFeesInForce {
+		return draft, err
+	}
+	e.MaxFee = mostFee(seen.rules, draft, steps)
 	return tx.NewDraft(e, steps...)
 }
 

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"time"
 
@@ -20,7 +18,7 @@ type Wallet struct {
 	Placing func(key string) error
 	// Sending, if set, is told of each signing before any node is. For a payroll that is its first step.
 	Sending func(*tx.Signed)
-	// MaxFee is the most that one step may cost, with its opening fees. If it is 0, the wallet pays the fees that are in force.
+	// MaxFee is the most that one step may cost, with its opening fees. If it is 0, the wallet signs for no more than the fees in force, and signs anew if they rise.
 	MaxFee uint64
 	// Sponsor, if set, pays the fees. Its keys must be among the wallet's, or approve the proposal.
 	Sponsor *Access
@@ -114,7 +112,7 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 }
 
 func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
-	order.envelope.MaxFee, order.opens = cmp.Or(w.MaxFee, math.MaxUint64), uint64(max(w.At.Unix(), 0))
+	order.envelope.MaxFee, order.paysFeesInForce, order.opens = w.MaxFee, w.MaxFee == 0, uint64(max(w.At.Unix(), 0))
 	order.hints.Grants = append(order.hints.Grants, w.grant)
 	if w.Sponsor != nil {
 		order.envelope.Sponsor, order.hints.Grants = new(w.Sponsor.authority()), append(order.hints.Grants, w.Sponsor.Grant)

@@ -80,9 +80,13 @@ type walletGrantMakeCommand struct {
 	Hold   *number     `placeholder:"N" help:"Reserve this much now. You can't take it back before --until."`
 	Payee  *keys.Payee `placeholder:"ADDRESS" help:"The only address that it may pay. Whoever controls that is the default for --signers."`
 	Until  *moment     `placeholder:"TIME" help:"The grant's end, such as 2027-01-31T09:00:00Z. A hold needs one."`
+	Yes    bool        `short:"y" help:"Make a hold of over 90 days without asking."`
 	keyholderFlags
 	signerFlags
 }
+
+// longHold is when a hold's end is more likely a slip in its date. Its maker can't undo that.
+const longHold = 90 * 24 * time.Hour
 
 func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 	g := tx.Grant{Amount: uint64(given(c.Limit) + given(c.Hold)), Period: uint64(given(c.Period)), End: tx.Never}
@@ -95,6 +99,12 @@ func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 		g.End = uint64(c.Until.Unix())
 	case isHold:
 		return errors.New("a hold needs --until, or you could never take it back")
+	}
+	if c.Hold != nil && c.Unsigned == "" && time.Until(c.Until.Time) > longHold {
+		words := fmt.Sprintf("You can't take this hold back for %s, until %s.\n", counted(int(time.Until(c.Until.Time).Hours()/24), "day"), c.Until.Format(time.RFC3339))
+		if err := (&consentFlags{Yes: c.Yes}).consent(ctx, words); err != nil {
+			return err
+		}
 	}
 	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) (err error) {
 		if c.Payee != nil {

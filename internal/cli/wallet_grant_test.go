@@ -39,7 +39,7 @@ func TestAnAccountsOtherKeys(t *testing.T) {
 	})
 	run("slips are named", func(_ *testing.T, s shell, payee string) {
 		for flags, said := range map[string]string{
-			"--hold 5": "needs --until", "--hold 5 --until 2020-01-01T00:00:00Z": "in the past", "--limit 5": "either --limit and --period", "--limit 5 --period 1m": "at least an hour",
+			"--hold 5": "needs --until", "--hold 5 --until 2020-01-01T00:00:00Z": "in the past", "--hold 5 --until 2072-01-01T00:00:00Z": "can't take this hold back", "--limit 5": "either --limit and --period", "--limit 5 --period 1m": "at least an hour",
 			"--limit 5 --period 1d --need 1 --signers " + payee: "twice", "--limit 5 --period 1d --signers " + payee: "with --need",
 		} {
 			s.fails("wallet grant make g --signers "+payee+" "+flags, said)

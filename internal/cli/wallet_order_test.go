@@ -71,6 +71,7 @@ func TestEveryPayingCommandIsNotedAndCanBeCancelled(t *testing.T) {
 		link := strings.TrimSpace(s.says("wallet request 5 --reference 1001 --to " + payee))
 		s.fails("wallet request 5 --id=", "--id is empty")
 		s.fails("wallet checkout --yes "+link+".", "no sound payment request")
+		s.fails("wallet checkout "+link, "The fee of 1 comes on top", "add --yes")
 		earlier := link[:len(link)-64] + strings.ToLower(link[len(link)-64:])
 		s.fails("wallet checkout --yes "+earlier, "--as-read")
 		s.says("wallet checkout --yes --as-read "+earlier, "FINAL")

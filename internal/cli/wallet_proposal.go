@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // propose writes the proposal of a command that has ended for lack of signatures, if that is what it was asked for.
@@ -149,6 +150,8 @@ func (c *walletSendCommand) Run(ctx context.Context) error {
 			err = fmt.Errorf("up to %s of the payroll have paid; run its sheet again to see which.\n%w", counted(rowsSoFar(outcome), "row"), err)
 		}
 		switch steps := p.Steps(); {
+		case errors.Is(err, tx.RefusedMaxFee):
+			return fmt.Errorf("%w.\nPropose it again under the same ID, for the fees that are now in force", err)
 		case errors.Is(err, client.ErrExpired):
 			return fmt.Errorf("%w.\nPropose it again under the same ID, with --at if its approvers need longer", err)
 		case err != nil:

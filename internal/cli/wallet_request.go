@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // A share is another payee's part, as ADDRESS=AMOUNT.
@@ -127,13 +128,31 @@ func (c *walletCheckoutCommand) Run(ctx context.Context) error {
 	n := &note{ID: order.Key, Name: r.ID}
 	n.setTransfers(order.Transfers)
 	c.Yes = c.Yes || c.Unsigned != "" // its approvers are asked
-	if err := c.consent(ctx, r.Words()); err != nil || c.DryRun {
+	fees, err := c.feeWords(ctx, order.Transfers)
+	if err != nil && !c.DryRun { // which needs no chain
+		return err
+	} else if err := c.consent(ctx, r.Words()+fees); err != nil || c.DryRun {
 		return err
 	}
 	return c.usePayer(ctx, true, func(ctx context.Context, p *payer) error {
 		place := func() (client.Outcome, error) { return p.PayRequest(ctx, r, client.Final) }
 		return p.deliver(delivery{note: n, place: place, report: c.reportOutcome})
 	})
+}
+
+func (c *walletCheckoutCommand) feeWords(ctx context.Context, transfers []tx.Transfer) (words string, _ error) {
+	if c.Sponsor != nil {
+		return "The sponsor pays the fee.\n", nil
+	}
+	err := c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
+		fee, err := nodes.FeeToPay(ctx, transfers)
+		words = fmt.Sprintf("The fee of %s comes on top, or a little more if several keys sign.\n", number(fee))
+		return err
+	})
+	if err != nil {
+		return "", fmt.Errorf("nothing was signed, since the fee is not known: %w", err)
+	}
+	return words, nil
 }
 
 type walletAwaitCommand struct {

@@ -11,13 +11,14 @@ import { type Look, look, proveRecords, type Question, routeOfGrants } from "./l
 import type { Node } from "./node.js";
 import { type Key, Proposal } from "./proposal.js";
 import { haveEnded, lackOfRights, overLimit, rightsIn } from "./rights.js";
+import { feeInForce, rulesIn } from "./rules.js";
 import { send, Upload } from "./sending.js";
-import { type Hex, max, maxUint64, min } from "./shapes.js";
+import { type Hex, max, min } from "./shapes.js";
 import { Draft, orderKeyOf, type Steps, type Transaction } from "./transaction.js";
 import { quoted } from "./words.js";
 
 export interface SigningOptions {
-  /** The most that each transaction may cost. By default that is whatever the rules say. */
+  /** The most that each transaction may cost. By default the wallet signs for the fees in force, and signs anew if they rise. */
   maxFee?: bigint;
   /** When a lasting order's signing begins to count. That gives the approvers of a proposal until then, and 20 minutes more. */
   at?: Date;
@@ -95,7 +96,7 @@ export class Errand {
   }
 
   /** The since is the proof's second, so the ledger refuses the draft if anything has ended the order after that. */
-  async draft(seen: Look, steps: Steps, maxFee = maxUint64): Promise<Draft> {
+  async draft(seen: Look, steps: Steps, maxFee?: bigint): Promise<Draft> {
     const { name, opens = 0n } = this.question;
     await this.#checkHasCome(name.date, "the order is placed at");
     await this.#refuseAliases(seen, steps);
@@ -114,10 +115,14 @@ export class Errand {
     if (isAhead()) throw new RangeError(`${what} ${new Date(1000 * Number(second)).toISOString()}, which is still to come`);
   }
 
-  #draftFrom(since: bigint, seen: Look, steps: Steps, maxFee: bigint): Draft {
+  #draftFrom(since: bigint, seen: Look, steps: Steps, limit: bigint | undefined): Draft {
     const [{ name }, chain] = [this.question, this.chain.genesis.chainID];
     const cutover = name.date ? 0n : seen.records.cutover;
-    return new Draft({ ...name, ...rightsIn(this.question, seen, since), since, cutover, chain, maxFee }, steps);
+    const envelope = { ...name, ...rightsIn(this.question, seen, since), since, cutover, chain };
+    return new Draft(
+      { ...envelope, maxFee: limit ?? feeInForce(seen.rules ?? this.chain.genesis.rules, envelope, steps) },
+      steps,
+    );
   }
 
   async #persist<T>(attempt: (visit: Visit) => Promise<T>): Promise<T> {
@@ -143,6 +148,7 @@ export class Errand {
       if (task.onlyEnds && haveEnded(task.steps, seen.records)) return { ...seen, state: "paid" };
       const { sponsor } = name;
       if (sponsor) seen.sponsor = await proveRecords(this.chain, visit, sponsor.account, routeOfGrants(sponsor.grant));
+      if (!task.approved) seen.rules = await rulesIn(this.chain, visit, seen);
       seen.bar = lackOfRights(this.question, task.steps, seen) ?? (task.approved && this.#outdated(task.approved, seen));
       this.#latest = seen;
     }
@@ -189,7 +195,8 @@ export class Errand {
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;
-        const isSpent = ["order_closed", "expired"].includes(error.code) || spending.includes(error.refusal);
+        const hasRisen = error.refusal === "max_fee" && task.maxFee === undefined && !task.approved;
+        const isSpent = ["order_closed", "expired"].includes(error.code) || spending.includes(error.refusal) || hasRisen;
         if (isSpent && this.#signing && (await this.#signing.all) === all) this.#signing.isSpent = true;
         if (!isSpent && !passing.includes(error.refusal)) throw error;
         lastWord = error.message;

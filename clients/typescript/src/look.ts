@@ -10,7 +10,7 @@ import { formatKey, keyOf, kindOf, needsConversion, type OrderKey } from "./kind
 import type { Name } from "./order.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { checkProof, type Firmness } from "./receipts.js";
-import { Batch, Bytes, Entry, type Header, type Hex, OrderProof, Proof, Uint } from "./shapes.js";
+import { Batch, Bytes, Entry, type Header, type Hex, type LedgerRules, OrderProof, Proof, Uint } from "./shapes.js";
 import { View } from "./table.js";
 import { formerPayrollKeyOf, orderKeyOf, paying, readTransaction, type Steps, type Transfer, termsOf } from "./transaction.js";
 import { type LastingOrder, never, Records, RecordsProof } from "./trie.js";
@@ -51,6 +51,8 @@ export interface Look {
   records: Records;
   /** The proof of the sponsor's account, if the order is to be signed. */
   sponsor?: Pick<Look, "block" | "records">;
+  /** Those in force, if the order is to be signed for their fees. */
+  rules?: LedgerRules;
   /** A lasting order's. */
   record?: LastingOrder;
   /** The table's, if the order has a date. */

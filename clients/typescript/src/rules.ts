@@ -3,16 +3,19 @@ import * as v from "valibot";
 import { type Chain, floorNow } from "./chain.js";
 import { digest, hexOf } from "./digest.js";
 import { ensure } from "./errors.js";
-import { retry } from "./failover.js";
+import { retry, type Visit } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { zero } from "./hashes.js";
+import { isPasskey, type Keyholders } from "./keyholders.js";
 import { anchorNonces, isByAnchor, kindOf } from "./kinds.js";
+import type { Look } from "./look.js";
 import type { Node } from "./node.js";
 import { transactionFees } from "./postings.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { isSettled } from "./receipts.js";
-import { AccountProof, Batch, Entry, Hash, type Hex, LedgerRules, list, max, toJSON, Uint } from "./shapes.js";
+import { AccountProof, Batch, Entry, Hash, type Hex, LedgerRules, list, max, maxUint64, min, toJSON, Uint } from "./shapes.js";
 import { verifyAccount, verifyAnnex } from "./table.js";
+import type { Envelope, Steps } from "./transaction.js";
 
 const Change = v.object({ number: Uint, date: Uint, rules: LedgerRules });
 /** A change of the ledger's rules. No batch before its date, in Unix milliseconds, goes by it. */
@@ -66,7 +69,7 @@ export async function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof 
   verifyAccount(account, proof.batch, account.addresses[0] ?? zero);
   const rules = amendments.reduce((sum, a) => digest("kestrel/amendments/v1", [sum, bodyHash(a.change)], [a.seq, a.time]), zero);
   verifyAnnex(account, [orders, rules, deposits], "the proof of the rules");
-  return { amendments, block };
+  return { amendments, block, hash: rules };
 }
 
 export async function rulesAt({ anchor }: Chain, node: Node, signal: AbortSignal) {
@@ -75,6 +78,35 @@ export async function rulesAt({ anchor }: Chain, node: Node, signal: AbortSignal
 }
 
 const after = ({ genesis }: Chain, amendments: Amendment[]) => amendments.at(-1)?.change.rules ?? genesis.rules;
+
+/** The last rules that each client has proven, with the hash of their amendments. */
+const lastProven = new WeakMap<Chain, { hash: Hex; inForce: LedgerRules }>();
+
+/** Returns those in force as of a look, or later. It asks the node only if they have changed since it last did. */
+export async function rulesIn(chain: Chain, { node, signal }: Visit, { records, block }: Look): Promise<LedgerRules> {
+  const known = lastProven.get(chain);
+  if (records.amendments === zero) return chain.genesis.rules;
+  if (known?.hash === records.amendments) return known.inForce;
+  const proven = await rulesAt(chain, node, signal);
+  ensure(proven.block.height >= block.height, "its proof of the rules is older than that of the account");
+  lastProven.set(chain, { hash: proven.hash, inForce: after(chain, proven.amendments) });
+  return after(chain, proven.amendments);
+}
+
+/** Returns what the dearest step would cost if each of its operations opened an account or a record. */
+export function feeInForce(
+  rules: LedgerRules,
+  { keyholders, sponsor, date }: Pick<Envelope, "keyholders" | "sponsor" | "date">,
+  steps: Steps,
+): bigint {
+  const operations = BigInt(Math.max(...steps.encoded.map(([, , high = 0, low = 0]) => 256 * high + low)));
+  const weight = operations - 1n + weightOf(keyholders) + (sponsor ? weightOf(sponsor.keyholders) : 0n);
+  return min(rules.fee * weight + rules.opening_fee * (operations + (date ? 0n : 1n)), maxUint64);
+}
+
+/** A passkey counts as eight signatures, and the dearest keys count whichever sign. */
+const weightOf = ({ need, keys }: Keyholders = { need: 1, keys: [] }) =>
+  BigInt(need + 7 * Math.min(need, keys.filter(isPasskey).length));
 
 /** Returns those that a batch was made under, given all amendments before it. */
 export const rulesOf = (chain: Chain, amendments: Amendment[], batch: bigint): LedgerRules =>

@@ -51,6 +51,8 @@ export class Records {
   readonly second: bigint;
   /** How many of the escrow's movements the ledger has made. */
   readonly movements: bigint;
+  /** The hash of the changes of rules that it has made. */
+  readonly amendments: Hex;
   /** There is none until the account is handed over. */
   readonly controller: Keyholders | undefined;
   readonly #index: bigint;
@@ -64,6 +66,7 @@ export class Records {
     this.account = verifyAccount(proof.account, batch, address);
     verifyAnnex(proof.account, [proof.orders, proof.rules, supplyRoot(proof)], "the proof of records");
     this.second = batch.time / 1000n;
+    this.amendments = proof.rules;
     this.movements = proof.supply.movements;
     this.#index = indexOf(proof.account, address);
     this.#parts = proof.parts.map((part) => ({ prefix: part.prefix, values: verifyPart(part, proof.trie) }));

@@ -28,7 +28,8 @@ import { type Payroll, type PayrollOutcome, type Preview, Sheet } from "./payrol
 import type { Key, Proposal } from "./proposal.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { type PaymentRequest, termsOfRequest } from "./request.js";
-import { Hash, type Hex, maxUint64, shaped } from "./shapes.js";
+import { charge } from "./rules.js";
+import { Hash, type Hex, shaped } from "./shapes.js";
 import { browserStore, type Store } from "./store.js";
 import { byTerms, cancelling, type Draft, doing, orderKeyOf, paying, type Steps } from "./transaction.js";
 import { type Warranting, warrantingBy } from "./warrant.js";
@@ -103,10 +104,11 @@ export class Wallet {
     const [signal, { key, amount, reference = 0n }] = [signalOf(options), order];
     const [name, warrant] = [this.#lasting(key), this.#warranting(signal)];
     if (order.placed) throw new RangeError("a forced withdrawal has no date");
-    const maxFee = checkWhole("maxFee", options.maxFee ?? maxUint64, 64);
     const { question, to, check } = this.#askToWithdraw(order, signal);
     const see = () => this.#errand(question, signal).see(question);
-    if ((await see()).state === "unpaid") await check();
+    const { state, rules = this.client.genesis.rules } = await see();
+    if (state === "unpaid") await check();
+    const maxFee = checkWhole("maxFee", options.maxFee ?? charge(rules, true), 64);
     const terms = { account: this.address, to, amount, reference: checkWhole("reference", reference, 64), maxFee };
     return resultOf(
       name,

@@ -24,3 +24,17 @@ func TestAChangeOfFees(t *testing.T) {
 	p.want(`wallet.pay({key: wallet.newId(), to: kestrel.formatAddress("`+devnettest.Wallet(1000).Public().String()+`"), amount: 3n}, "final")`+status, "final")
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "1,5,105")
 }
+
+func TestAWalletSignsForTheFeesInForce(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	p := openSite(t).connect(t, net, 1, net.URLs...)
+	const signsFor = `wallet.draft({key: "a", to: bob, amount: 1n}).then(({draft}) => draft.envelope.maxFee)`
+	p.want(signsFor, "1")
+	p.get(`void (window.paying = wallet.pay({key: "b", to: bob, amount: 1n}, "final", {onSending: () => window.risen ?? new Promise((go) => window.risen = go)}))`)
+	p.await(`"risen" in window`)
+	net.ChangeRules(chain.Settings{"fee": "5", "opening_fee": "100"})
+	p.await(`client.rules().then((r) => r.inForce.fee === 5n)`)
+	p.want(signsFor, "205")
+	p.want(`(risen(), paying)`+status, "final")
+}
