@@ -17,6 +17,8 @@ type Forcing struct {
 	Yields bool `json:"yields,omitempty"`
 	// HeedsStamp says that it fails while a dated order has its ID, as a transaction would.
 	HeedsStamp bool `json:"heeds_stamp,omitempty"`
+	// NoPast says that the account had made no plain payment as of its proof, and that it fails if it has since.
+	NoPast bool `json:"no_past,omitempty"`
 }
 
 // forcingBytes is a Forcing in the place of an entry's signature.
@@ -27,13 +29,14 @@ type forcingBytes struct {
 	Fork       Fork
 	Yields     bool
 	HeedsStamp bool
+	NoPast     bool
 }
 
 // staleAt is the byte of that signature in which a batch says that a reset has come since.
 const staleAt = len(Signature{}) - 1
 
 func (f Forcing) signature() (s Signature) {
-	_, _ = binary.Encode(s[:staleAt], binary.BigEndian, forcingBytes{f.Controller, f.Order, f.MaxFee, f.Fork, f.Yields, f.HeedsStamp}) // it fits
+	_, _ = binary.Encode(s[:staleAt], binary.BigEndian, forcingBytes{f.Controller, f.Order, f.MaxFee, f.Fork, f.Yields, f.HeedsStamp, f.NoPast}) // it fits
 	return s
 }
 
@@ -48,7 +51,7 @@ func (f Forcing) check() error {
 func (p *Payment) Forcing() Forcing {
 	var b forcingBytes
 	_, _ = binary.Decode(p.Signature[:], binary.BigEndian, &b) // any bytes will do
-	return Forcing{p.From, b.Controller, b.Order, b.MaxFee, b.Fork, b.Yields, b.HeedsStamp}
+	return Forcing{p.From, b.Controller, b.Order, b.MaxFee, b.Fork, b.Yields, b.HeedsStamp, b.NoPast}
 }
 
 // IsStale reports that a forced withdrawal's batch was made after a later reset, so that it must fail.

@@ -150,6 +150,20 @@ func TestAProposerCanNotHaveADatedOrderApprovedAgain(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalIsFoundByItsOwnOrder(t *testing.T) {
+	everyKind(t, "and by no other", func(w *world, order Order) {
+		exit := order
+		exit.To = chain.ExitOf(payee) // as Withdraw has it
+		w.pays(w.device(), exit)
+		w.shows(order, Paid)
+		w.refuses(ErrKeyReused)(w.device().Show(w.soon(), order.of(8)))
+		w.fails(w.device(), order, ErrKeyReused)
+		w.subscribes()
+		w.pays(w.asCustomer(), exit)
+		w.refuses(ErrKeyReused)(w.shop("music").Show(w.soon(), order))
+	})
+}
+
 func TestAWithdrawalGoesToNoKeyThatAStaleProofShows(t *testing.T) {
 	tell(t, "from before a handover", func(w *world) {
 		w.set(func(f *faults) { f.lags = true }, "a")

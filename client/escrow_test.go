@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,5 +80,37 @@ func TestOnlyANodeWithTheLastLedgerDeniesAClaim(t *testing.T) {
 			t.Errorf("of a closing at block %d, it says %v", closedAt, err)
 		}
 		cancel()
+	}
+}
+
+func TestAForcedWithdrawalYieldsToWhatMayHaveHadItsID(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
+	c, dated, plain := net.Client(), devnettest.Wallet(1), devnettest.Wallet(2)
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: "a", To: dated.Public(), Amount: 1}, client.Final))
+	devnettest.Eventually(t, "the escrow", func() bool { return must.Get(c.Escrow(net.Context)).On })
+	net.Hold()
+	must.Get(c.Wallet(dated).Pay(net.Context, client.Order{Key: "out", Placed: time.Now(), To: chain.ExitOf(dated.Public()), Amount: 7}, client.Committed))
+	must.Get(c.Settle(net.Context, net.Plain(plain, client.Order{To: chain.ExitOf(plain.Public()), Amount: 7}), client.Committed))
+	var forcing sync.WaitGroup
+	posted := make(chan uint64, 10)
+	for want, key := range map[error]chain.Signer{client.ErrKeyReused: dated, client.ErrMigrate: plain} {
+		forcing.Go(func() {
+			forced := client.Forced{ID: "out", Account: key.Public(), Amount: 7, Posted: func(movement uint64) { posted <- movement }}
+			_, err := c.Force(net.Context, forced, key)
+			if posted <- 0; !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
+	last := max(<-posted, <-posted)
+	net.Release()
+	forcing.Wait()
+	devnettest.Eventually(t, "both to be made", func() bool { return must.Get(c.Supply(net.Context)).Movements > last })
+	for _, key := range []chain.Signer{dated, plain} {
+		if paid := must.Get(c.Claim(net.Context, key.Public())).Paid; paid != 7 || last == 0 {
+			t.Errorf("after the movement %d, the anchor has paid out %d", last, paid)
+		}
 	}
 }

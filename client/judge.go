@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
@@ -57,7 +56,7 @@ func (s *subject) judgeLasting(seen *sight) (Outcome, error) {
 	case (seen.oldSeries || record.State == tx.Old) && record.Terms == tx.Terms{},
 		seen.oldSeries && record.State == tx.Open && s.steps != nil: // a cancel can still free its hold
 		return Outcome{}, fmt.Errorf("%w: %q", ErrOld, s.id)
-	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && s.terms != record.Terms && s.captured != record.Terms:
+	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && !s.has(record.Terms):
 		return Outcome{}, fmt.Errorf("%w: %q", ErrKeyReused, s.id)
 	case record.State == tx.Unknown:
 		o.State = Unpaid
@@ -104,10 +103,10 @@ func (s *subject) judgeDated(seen *sight) (Outcome, error) {
 func (s *subject) judgeEntry(o Outcome) (Outcome, error) {
 	var cancels, sameTerms bool
 	if t, p := o.Transaction, o.Payment; t != nil {
-		cancels, sameTerms = t.IsCancel(), t.Envelope().Terms() == s.terms
+		cancels, sameTerms = t.IsCancel(), s.has(t.Envelope().Terms())
 	} else {
-		plain := []tx.Transfer{{To: p.To, Amount: p.Amount, Reference: tx.ShortReference(p.Reference)}}
-		cancels, sameTerms = p.Kind() == chain.KindVoid, s.steps != nil && slices.Equal(s.steps[0].Transfers, plain)
+		plain := tx.Transfer{To: p.To, Amount: p.Amount, Reference: tx.ShortReference(p.Reference)}
+		cancels, sameTerms = p.Kind() == chain.KindVoid, s.has(tx.TermsOf(plain))
 	}
 	switch {
 	case cancels:

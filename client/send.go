@@ -48,6 +48,7 @@ func (c *Client) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 }
 
 // Wait returns once a payment that anyone sent has an outcome that is proven that firm.
+// A transaction that is dropped has no proof, and gives a *Refusal with the code order_closed.
 func (c *Client) Wait(ctx context.Context, id chain.Hash, want Firmness) (Outcome, error) {
 	return c.await(ctx, id, want, nil)
 }
@@ -80,7 +81,10 @@ func (w *wait) round(ctx context.Context) error {
 	err := w.client.nodes.Sweep(ctx, func(node string) error { return w.visit(ctx, node) })
 	// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
 	// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
-	if errors.Is(err, nodes.ErrRefused) && (w.taken || nodes.HasCode(err, api.CodeExpired)) {
+	// A dropped transaction has none, so enough nodes' word of that ends it too.
+	if w.payment == nil && errors.Is(err, nodes.ErrRefused) && nodes.HasCode(err, api.CodeOrderClosed) {
+		return err
+	} else if errors.Is(err, nodes.ErrRefused) && (w.taken || nodes.HasCode(err, api.CodeExpired)) {
 		return nodes.Plain(err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -202,7 +203,7 @@ func (c *Client) Show(ctx context.Context, payer chain.Key, order Order) (Outcom
 }
 
 // Show is Client.Show for the wallet's orders, which are apart from the payer's own if its grant names a payee.
-// It takes a capture for its Order. A payee's order is Paid only if it has its terms: see ErrNeedsTerms.
+// It takes a capture or a withdrawal for its Order. A payee's order is Paid only if it has its terms: see ErrNeedsTerms.
 func (w *Wallet) Show(ctx context.Context, order Order) (Outcome, error) {
 	s, err := named(w.base, order.Key, order.Placed)
 	if err == nil && order.hasTerms() {
@@ -217,13 +218,18 @@ func (w *Wallet) Show(ctx context.Context, order Order) (Outcome, error) {
 	return found.Outcome, err
 }
 
-// compare gives a subject that is only looked up the order's terms, whether it was pulled or captured.
+// compare gives a subject that is only looked up the order's terms, whichever call it was given to.
 func (w *Wallet) compare(s *subject, order Order) error {
+	if order.hasOneTransfer() && !s.isPayees() { // a payee's customer could withdraw to it
+		exit := chain.ExitOf(cmp.Or(order.To, w.Address()))
+		s.alike = append(s.alike, tx.TermsOf(tx.Transfer{To: exit, Amount: order.Amount, Reference: tx.ShortReference(order.Reference)}))
+		order.To = cmp.Or(order.To, exit)
+	}
 	steps, err := order.steps()
 	if err != nil {
 		return err
 	} else if w.base.Payer.HasGrant() && s.envelope.Lasting() && s.setSteps(w.capturing(steps[0])) == nil {
-		s.captured = s.terms
+		s.alike = append(s.alike, s.terms)
 	}
 	return s.setSteps(steps)
 }

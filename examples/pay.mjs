@@ -85,7 +85,7 @@ async function pay() {
       throw new Error(`the ID ${id} was used with other terms`);
     if (receipt && receipt.status !== shown) console.log((shown = receipt.status), receipt.id);
     if (final && outcome === "paid" && proof) return;
-    if (final && outcome === "paid") throw new Error("the order has paid, but only an archive still has its terms");
+    if (final && outcome === "paid") throw new Error("the order has paid, by a transaction or long ago; to compare its terms, repeat it with kestrel wallet");
     if (final && outcome === "barred") throw new Error("the order is older than its key's conversion, so pay it with kestrel wallet");
     if (final) throw new Error(`the order did not pay: ${outcome === "failed" ? "insufficient_funds" : outcome}`);
     if (lapsed && !table) throw new Error("the payer has no final account, or the order is older than the ledger remembers; kestrel wallet can tell");

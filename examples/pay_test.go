@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
@@ -149,6 +150,9 @@ func TestPayFromJavaScript(t *testing.T) {
 		t.Errorf("through a node that restarts: %v\n%s", err, out)
 	}
 	payer{t, net, payee.String()}.paysAnOrderOnce()
+	placed := time.Now()
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{Key: "refund", Placed: placed, To: devnettest.Wallet(1).Public(), Amount: 30}, client.Final))
+	payer{t, net, keys.FormatAddress(devnettest.Wallet(1).Public())}.expect(false, "the order has paid", "--id", "refund", "--placed", placed.Format(time.RFC3339))
 	payer{t, net, payee.String()}.goesOnAfterItIsKilled()
 	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2567 {
 		t.Errorf("the payee has %+v: %v", account, err)

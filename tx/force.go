@@ -51,6 +51,11 @@ func (f *Force) Verify(v chain.Verifier, chainID chain.Hash) (m chain.Movement, 
 	} else if record.State != Unknown {
 		return m, 0, fmt.Errorf("its order is %s already", record.State)
 	}
+	settings, err := view.Settings()
+	if err != nil {
+		return m, 0, err
+	}
+	m.Forcing.NoPast = settings.Cutover(view.Account) == 0
 	controller, err := view.CheckWarrant(v, f.Warrant, f.Hash(chainID))
 	m.Forcing.Controller = controller.Address()
 	return m, view.Account.Balance, err

@@ -7,7 +7,7 @@ import (
 
 // asSigned leaves out what the anchor adds to a forced withdrawal.
 func asSigned(m spec.Movement) spec.Movement {
-	m.Forcing.Fork, m.Forcing.Yields, m.Forcing.HeedsStamp, m.Forcing.Order.Payer = 0, false, false, spec.Hash{}
+	m.Forcing.Fork, m.Forcing.Yields, m.Forcing.HeedsStamp, m.Forcing.NoPast, m.Forcing.Order.Payer = 0, false, false, false, spec.Hash{}
 	return m
 }
 

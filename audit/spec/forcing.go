@@ -14,6 +14,7 @@ type Forcing struct {
 	Fork       uint64   `json:"fork"`
 	Yields     bool     `json:"yields"`
 	HeedsStamp bool     `json:"heeds_stamp"`
+	NoPast     bool     `json:"no_past"`
 }
 
 // ForceHash is what an account's controller signs, given a proof with so many movements.
@@ -39,7 +40,7 @@ const staleByte = len(Signature{}) - 1
 
 func (f Forcing) signature() (s Signature) {
 	data := slices.Clone(f.Controller[:])
-	for _, field := range [][2]uint64{{f.Order.Series, 4}, {f.Order.Number, 8}, {f.MaxFee, 8}, {f.Fork, 8}, {flag(f.Yields), 1}, {flag(f.HeedsStamp), 1}} {
+	for _, field := range [][2]uint64{{f.Order.Series, 4}, {f.Order.Number, 8}, {f.MaxFee, 8}, {f.Fork, 8}, {flag(f.Yields), 1}, {flag(f.HeedsStamp), 1}, {flag(f.NoPast), 1}} {
 		data = appendNumber(data, field[0], int(field[1]))
 	}
 	copy(s[:], data)
@@ -54,7 +55,7 @@ func (l *Ledger) force(rules Rules, entry Result, m Movement, stale bool, second
 	payer, exists := l.Accounts[f.From]
 	record, fee := l.RecordOf(KindOrder, f.Order), rules.Fee+rules.OpeningFee
 	stamped := f.HeedsStamp && l.Table.has(f.Order, max(l.Table.Floor, second-min(second, day))+1)
-	pays := exists && !stale && !stamped && f.Controller == f.From && l.Records[record] == nil && fee <= f.MaxFee && payer.Balance >= fee && payer.Balance-fee >= entry.Amount
+	pays := exists && !stale && !stamped && (!f.NoPast || l.Cutover(f.From) == 0) && f.Controller == f.From && l.Records[record] == nil && fee <= f.MaxFee && payer.Balance >= fee && payer.Balance-fee >= entry.Amount
 	switch {
 	case !entry.Paid && !entry.Opened && (!pays || f.Yields):
 		return nil

@@ -2,12 +2,12 @@
 
 **Found by** a tester, a model, on the real programs.
 
-**How it showed.** A checkout timed out and paid, and `cancel basket-51` said CANCELLED. `pending` omitted it. `show` called a final pull unpaid, a merchant could not cancel one, and both libraries said that a paid capture had other terms.
+**How it showed.** A checkout timed out and paid, and `cancel basket-51` said CANCELLED. `pending` omitted it. `show` called a final pull unpaid, a merchant could not cancel one, and both libraries said that a paid capture or withdrawal had other terms.
 
 **Cause.** Only `pay` and `withdraw` kept a note or gave advice, and lookups knew only the account's own space and plain transfers.
 
-**Fix.** One function, `payer.deliver`, notes, sends and reports for all five commands. A note has the order's space, grant, terms and shown name. With no note, `show` and `cancel` find the space from the grant, or look in each. A wallet with a grant takes a capture for its order.
+**Fix.** One function, `payer.deliver`, notes, sends and reports for all five commands. A note has the order's space, grant, terms and shown name. With no note, `show` and `cancel` find the space from the grant, or look in each. A wallet with a grant takes a capture for its order, and any but a payee's takes a withdrawal.
 
 **Cost.** `show` and `cancel` of an ID with no note make up to three lookups.
 
-**Tests.** `TestEveryPayingCommandIsNotedAndCanBeCancelled`, and those of [the faked pull](import-fakes-a-pull.md).
+**Tests.** `TestEveryPayingCommandIsNotedAndCanBeCancelled`, `TestAWithdrawalIsFoundByItsOwnOrder`, and those of [the faked pull](import-fakes-a-pull.md).

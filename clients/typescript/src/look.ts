@@ -33,8 +33,8 @@ export interface Question {
   name: Name;
   /** The order's terms, if they are to be compared with the ledger's. */
   steps?: Steps | undefined;
-  /** Other terms that count as the order's: its transfers, and the end of its grant. */
-  captured?: Steps | undefined;
+  /** Other terms that count as the order's in a lookup: those of its capture, and of its withdrawal. */
+  alike?: Steps[];
   /** Says that it pays out to the key of the account's address, which must so be the one that signs. */
   toOwnKey?: boolean | undefined;
   want: Firmness;
@@ -109,20 +109,20 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
   return { block, records, ...found, bar };
 }
 
-function byRecord({ name, steps, captured }: Question, records: Records): Pick<Look, "state" | "record"> {
+function byRecord({ name, steps, alike = [] }: Question, records: Records): Pick<Look, "state" | "record"> {
   const record = records.order(orderKeyOf(name));
   // No earlier release had spaces, so an import is only the payer's word.
   if (record.state === "old" && name.space)
     throw new KeyReused(name.key, "that the account's controller has closed, and not paid");
   if (record.state === "old" && !record.terms)
     throw new OldOrder(name.key, "was used before its key migrated, and may have paid; see `kestrel wallet migrate --show`");
-  const isAlike = [steps, captured].some((own) => own && termsOf(own, name.placed) === record.terms);
+  const isAlike = [steps, ...alike].some((own) => own && termsOf(own, name.placed) === record.terms);
   if (steps && record.terms && !isAlike) throw new KeyReused(name.key, "with other terms");
   return { state: record.state === "unknown" ? "unpaid" : record.state === "old" ? "paid" : record.state, record };
 }
 
 /** The table's record names no terms, so only the entry that made it shows that an order has paid on these. */
-async function byEntry(chain: Chain, { node, signal }: Visit, { name, steps, want }: Question, { decided }: Answer) {
+async function byEntry(chain: Chain, { node, signal }: Visit, { name, steps, alike = [], want }: Question, { decided }: Answer) {
   if (!decided || (!decided.anchored && want === "final")) return undefined;
   const entry = (await checkProof(chain, node, decided, signal)).proven;
   const [{ payment, status }, kind] = [entry, kindOf(entry.payment)];
@@ -132,7 +132,7 @@ async function byEntry(chain: Chain, { node, signal }: Visit, { name, steps, wan
     entry.place && did?.id === entry.id && did.account === name.payer && did.key === orderKeyOf(name),
     "it shows another order",
   );
-  const isAlike = !steps || paying(did.transfers).root === steps.root;
+  const isAlike = !steps || [steps, ...alike].some(({ root }) => root === paying(did.transfers).root);
   if (!decided.anchored)
     return status === "committed" && !did.cancels && isAlike ? { state: "committed" as const, entry } : undefined;
   if (!did.cancels && !isAlike) throw new KeyReused(name.key, describe(did.transfers));

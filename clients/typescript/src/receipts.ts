@@ -103,9 +103,11 @@ export class Wait {
   }
 
   untilProven(): Promise<Proven> {
-    // No node's refusal shows that it won't pay.
+    // No node's refusal shows that it won't pay. But a dropped transaction will never have a proof.
     const sweep = () => this.chain.nodes.sweep(this.signal, (node) => this.#poll(node));
-    return retry(this.signal, () => sweep().catch((error: unknown) => Promise.reject(new Error(messageOf(error)))));
+    return retry(this.signal, () =>
+      sweep().catch((error: unknown) => Promise.reject(hasCode(error, "order_closed") ? error : new Error(messageOf(error)))),
+    );
   }
 
   /** A browser has six connections to a node for all its tabs, which held calls would use up. So this polls. */

@@ -300,11 +300,14 @@ export class Wallet {
     return name;
   }
 
-  /** Returns those of an order that is only looked up, whether it was pulled or captured. */
+  /** Returns those of an order that is only looked up, whichever call it was given to. */
   #termsOf(order: Order | OrderName | string): Terms {
     if (typeof order !== "object" || !("to" in order || "transfers" in order)) return {};
-    const [{ grant }, transfers] = [this.#right, termsOfOrder(order).transfers.sort(byTerms)];
-    return { steps: paying(transfers), captured: grant ? doing({ transfers, ends: [grant] }) : undefined };
+    const [{ grant, space }, transfers] = [this.#right, termsOfOrder(order).transfers.sort(byTerms)];
+    const alike = grant ? [doing({ transfers, ends: [grant] })] : [];
+    // A payee's customer could withdraw to it.
+    if ("to" in order && !isPayees(space)) alike.push(paying(transfers.map((one) => ({ ...one, to: exitOf(one.to) }))));
+    return { steps: paying(transfers), alike };
   }
 
   #cancel(name: Name, options: PayOptions, terms: Terms = {}): Promise<Ending> {
@@ -346,7 +349,7 @@ export class Wallet {
 
 type Withdrawal = OrderName & Omit<Row, "to"> & { to?: string };
 
-type Terms = Pick<Question, "steps" | "captured">;
+type Terms = Pick<Question, "steps" | "alike">;
 
 type Asked = Omit<Question, "want"> & { want?: Firmness };
 

@@ -1,10 +1,15 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
@@ -64,4 +69,28 @@ func TestAShopReadsNothingFromBeforeItsRequest(t *testing.T) {
 		const { id } = await client.awaitRequest(kestrel.parseRequest(%q));
 		return [id, said.length > 0, said.join().includes(%q)];
 	}`, must.Get(request.Link()), old.Receipt.ID), paid.Receipt.ID.String()+",true,false")
+}
+
+func TestAWaitForADroppedTransactionEnds(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	c, order := net.Client(), client.Order{Key: "late", To: devnettest.Wallet(1).Public(), Amount: 1}
+	wallet := c.Wallet(devnettest.Wallet(0))
+	beaten, _, err := wallet.Sign(net.Context, order)
+	must.Pass(t, err)
+	net.Hold()
+	must.Get(wallet.Pay(net.Context, client.Order{Key: order.Key, To: order.To, Amount: 2}, client.Committed))
+	answer := must.Get(http.Post(net.URLs[0]+"/v1/transactions", "application/json", strings.NewReader(text(api.Transaction{Bytes: beaten.Bytes()}))))
+	must.Pass(t, answer.Body.Close())
+	net.Release()
+	ctx, cancel := context.WithTimeout(net.Context, time.Minute)
+	defer cancel()
+	_, err = c.Wait(ctx, beaten.ID(), client.Final)
+	_, again := c.Receipt(ctx, beaten.ID())
+	for _, err := range []error{err, again} {
+		if refusal, refused := errors.AsType[*client.Refusal](err); !refused || refusal.Code != api.CodeOrderClosed || ctx.Err() != nil {
+			t.Errorf("Go says %v", err)
+		}
+	}
+	newWorker(t, net, 0).want(fmt.Sprintf(`client.wait(%q, "final")`, beaten.ID()), "Refusal: order_closed")
 }

@@ -44,6 +44,7 @@ func TestAForcedWithdrawalPaysOnce(t *testing.T) {
 	}
 	j.want(`wallet.withdraw({key: "plain", amount: 5n})`+told, "final,false")
 	j.want(`wallet.force({key: "plain", amount: 5n})`+told, "final,true")
+	j.want(`wallet.outcome({key: "plain", to: wallet.address, amount: 5n}).then((o) => o.state)`, "paid")
 	j.want(`client.claim(wallet.address).then((c) => c.paid)`, "75")
 	j.has(`wallet.address`, net.Manifest.Balance-77)
 

@@ -55,7 +55,9 @@ func (t *teller) force(f *force) (api.Claimed, error) {
 		return api.Claimed{}, errBacklog
 	}
 	m, number := f.Movement, t.supply.Movements
-	m.Forcing.Fork, m.Forcing.Yields, m.Forcing.HeedsStamp = t.log.Fork(), mayOwe(t.log, t.now), t.log.Allows(release.HeededStamps)
+	m.Forcing.Fork, m.Forcing.Yields = t.log.Fork(), mayOwe(t.log, t.now)
+	isWary := t.log.Allows(release.WaryForcing)
+	m.Forcing.HeedsStamp, m.Forcing.NoPast = isWary, isWary && m.Forcing.NoPast
 	t.unsettledClaims++
 	return api.Claimed{To: f.To, Movement: number}, t.move(m)
 }

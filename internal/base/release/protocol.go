@@ -62,8 +62,8 @@ const (
 	Horizons Protocol = 9
 	// ReturningHolders resume a replay's pause, and the ledger keeps a fork's arrears for as long as they are open.
 	ReturningHolders Protocol = 9
-	// HeededStamps let a forced withdrawal say that it fails if its ID has been used with a date.
-	HeededStamps Protocol = 9
+	// WaryForcing lets a forced withdrawal say that it fails if a dated order or a plain payment may have had its ID.
+	WaryForcing Protocol = 9
 	// WholePulls keep a payee's order of several steps out of fresh batches.
 	WholePulls Protocol = 9
 	// SharedSpans let a node ask its peers for old spans of the table of orders. An earlier build would complain of the request.

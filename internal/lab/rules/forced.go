@@ -17,7 +17,7 @@ func (l *Transactions) Force(w World, r chain.LedgerRules, entry *chain.Payment,
 	account, exists := w.Find(entry.From)
 	fee, ifPaid := Fee(r, false)
 	_, ended := l.Orders[IDOf(entry.From, f.Order)]
-	ended = ended || f.HeedsStamp && w.Stamped(IDOf(entry.From, f.Order), second)
+	ended = ended || f.HeedsStamp && w.Stamped(IDOf(entry.From, f.Order), second) || f.NoPast && l.Cutover(entry.From, account) != 0
 	pays := exists && !ended && !entry.IsStale() && controller == f.Controller && fee <= f.MaxFee && account.Balance >= fee && account.Balance-fee >= entry.Amount
 	switch {
 	case result == chain.Failed && (!pays || (f.Yields && mayYield)):

@@ -156,6 +156,8 @@ func (w *orderWatch) inclusionIsEnough() bool {
 func (w *orderWatch) attachEvidence(c *call, headers int) (err error) {
 	if w.deciding != nil {
 		w.report.Receipt = &w.deciding.Receipt
+	}
+	if w.deciding != nil && w.deciding.Payment.Attached == nil && !w.deciding.Payment.IsLead() { // a plain wallet would misread a lead as other terms
 		w.report.Proof, err = w.proveAnywhere(c, w.deciding.Receipt.ID, headers)
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNoProof {
 			return history.ErrBusy // a reset has just discarded it

@@ -23,7 +23,7 @@ func (m *moving) force(entry *chain.Payment) chain.Result {
 		return chain.Failed
 	case payer == absent || settings.ControllersAddress(entry.From) != f.Controller || m.records.get(record) != nil:
 		return chain.Failed
-	case f.HeedsStamp && m.orders.hasStamp(uint32(payer), f.Order, m.second):
+	case f.HeedsStamp && m.orders.hasStamp(uint32(payer), f.Order, m.second), f.NoPast && settings.Cutover(account) != 0:
 		return chain.Failed
 	case !fits || cost > account.Balance || fee > f.MaxFee || (exit == absent && m.size() >= mostOpened):
 		return chain.Failed

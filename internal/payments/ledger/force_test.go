@@ -71,6 +71,9 @@ func TestWhenAForcedWithdrawalFails(t *testing.T) {
 		e.SetNote(arrearsNote, Owed{{Tip: chain.BatchRef{Seq: 9}, From: 5, Next: 5}}.note())
 		d.Apply(d.At(), e.End(now), nil)
 	}
+	payPlainly := func(d *desk) {
+		d.commit(chain.Payment{From: d.ann.Signer.Public(), To: d.bob.Signer.Public(), Amount: 1, Expires: d.second + 60})
+	}
 	stamp := func(d *desk) {
 		dated := d.ann.Envelope("out", d.second)
 		dated.Date = d.second
@@ -93,12 +96,14 @@ func TestWhenAForcedWithdrawalFails(t *testing.T) {
 			stamp(d)
 			d.second, m.Forcing.HeedsStamp = d.second+2*tx.StampLife, true
 		}, true},
-		"one before protocol 9": {func(d *desk, _ *chain.Movement) { stamp(d) }, true},
-		"an ID with no stamp":   {func(_ *desk, m *chain.Movement) { m.Forcing.HeedsStamp = true }, true},
-		"another fork":          {func(_ *desk, m *chain.Movement) { m.Forcing.Fork = 1 }, false},
-		"a reset's debts":       {func(d *desk, m *chain.Movement) { owe(d); m.Forcing.Yields = true }, false},
-		"debts that are paid":   {func(_ *desk, m *chain.Movement) { m.Forcing.Yields = true }, true},
-		"debts kept for ever":   {func(d *desk, _ *chain.Movement) { owe(d) }, true},
+		"one before protocol 9":    {func(d *desk, _ *chain.Movement) { stamp(d) }, true},
+		"an ID with no stamp":      {func(_ *desk, m *chain.Movement) { m.Forcing.HeedsStamp, m.Forcing.NoPast = true, true }, true},
+		"a first plain payment":    {func(d *desk, m *chain.Movement) { payPlainly(d); m.Forcing.NoPast = true }, false},
+		"one that was vouched for": {func(d *desk, _ *chain.Movement) { payPlainly(d) }, true},
+		"another fork":             {func(_ *desk, m *chain.Movement) { m.Forcing.Fork = 1 }, false},
+		"a reset's debts":          {func(d *desk, m *chain.Movement) { owe(d); m.Forcing.Yields = true }, false},
+		"debts that are paid":      {func(_ *desk, m *chain.Movement) { m.Forcing.Yields = true }, true},
+		"debts kept for ever":      {func(d *desk, _ *chain.Movement) { owe(d) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, forced, _ := forcingDesk(t)
