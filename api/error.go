@@ -30,6 +30,7 @@ const (
 	CodeRefused          Code = "refused"         // the ledger does not take a transaction now; its Refusal says why
 	CodeNotSwitchedOn    Code = "not_switched_on" // the chain's protocol has no such call yet
 	CodeNoProof          Code = "no_proof"        // the payment is pending or reverted
+	CodeDropped          Code = "dropped"         // the transaction is, which has no proof
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeGone             Code = "gone"           // the node no longer has that history
@@ -61,6 +62,7 @@ var StatusOf = map[Code]int{
 	CodeRefused:          http.StatusUnprocessableEntity,
 	CodeNotSwitchedOn:    http.StatusUnprocessableEntity,
 	CodeNoProof:          http.StatusConflict,
+	CodeDropped:          http.StatusConflict,
 	CodeUnauthorized:     http.StatusUnauthorized,
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,

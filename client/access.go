@@ -29,15 +29,21 @@ func (a Access) authority() tx.Authority {
 const keyPrefix, passkeyPrefix = "key:", "passkey:"
 
 // GrantKey returns the key by which the ledger knows an account's grant. It also takes a name from GrantName.
-func GrantKey(account chain.Key, name string) (key chain.OrderKey) {
+func GrantKey(account chain.Key, name string) chain.OrderKey {
 	name = PlainID(name)
-	if _, err := fmt.Sscanf(name, keyPrefix+"%d-%d", &key.Series, &key.Number); err == nil && GrantName(key) == name && key != (chain.OrderKey{}) {
+	if key, isKey := KeyIn(name); isKey {
 		return key
 	}
 	return (&tx.Envelope{Payer: tx.Authority{Account: account}, Space: tx.ControllersSpace, ID: tx.HashID(name)}).Key()
 }
 
-// GrantName returns a name for a grant of which only the key is known, since the ledger keeps no names.
+// KeyIn reads a name from GrantName.
+func KeyIn(name string) (key chain.OrderKey, isKey bool) {
+	_, err := fmt.Sscanf(name, keyPrefix+"%d-%d", &key.Series, &key.Number)
+	return key, err == nil && GrantName(key) == name && key != chain.OrderKey{}
+}
+
+// GrantName returns a name for a grant or an open order of which only the key is known, since the ledger keeps no names.
 func GrantName(key chain.OrderKey) string {
 	return fmt.Sprintf(keyPrefix+"%d-%d", key.Series, key.Number)
 }

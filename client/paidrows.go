@@ -67,34 +67,40 @@ func (p *paidSteps) areWhole() bool {
 	return len(p.found) == p.record.Steps.Len()
 }
 
-// search reads one node's list of the payer's transactions, from the newest.
 func (p *paidSteps) search(ctx context.Context, turn *nodes.Turn) (whole bool, err error) {
-	for page := (api.Postings{More: true}); !p.areWhole(); {
+	return p.client.searchSent(ctx, turn, p.order.Payer.Account, p.areWhole, func(t *tx.Signed) {
+		if t.Envelope().Terms() == p.record.Terms {
+			p.add(t.Step(), t.Envelope().Steps, t.Transfers())
+		}
+	})
+}
+
+// searchSent shows see one node's list of a payer's transactions, from the newest and several at once, until it has found what it seeks.
+func (c *Client) searchSent(ctx context.Context, turn *nodes.Turn, payer chain.Key, found func() bool, see func(*tx.Signed)) (bool, error) {
+	for page := (api.Postings{More: true}); !found(); {
 		if !page.More {
 			return false, nodes.Pruned{Cause: fmt.Errorf("can't tell which rows have paid: %w", ErrNeedsArchive)}
 		}
-		list := fmt.Sprintf("%s/v1/accounts/%s/postings?order=newest&limit=%d&cursor=%s", turn.Node, p.order.Payer.Account, nodes.CallsAtOnce, url.QueryEscape(page.Next))
+		list := fmt.Sprintf("%s/v1/accounts/%s/postings?order=newest&limit=%d&cursor=%s", turn.Node, payer, nodes.CallsAtOnce, url.QueryEscape(page.Next))
 		page = api.Postings{}
-		if err := p.client.nodes.Call(ctx, list, 0, nil, &page); err != nil && !nodes.Lacks(err) {
+		if err := c.nodes.Call(ctx, list, 0, nil, &page); err != nil && !nodes.Lacks(err) {
 			return false, nodes.Plain(err)
 		}
 		var fetching errgroup.Group
 		for _, row := range page.Postings[:min(len(page.Postings), nodes.CallsAtOnce)] {
-			fetching.Go(func() error { return p.fetch(ctx, turn.Node, row.Posting.Transaction) })
+			fetching.Go(func() error {
+				t, err := c.transactionAt(ctx, turn.Node, row.Posting.Transaction)
+				if err == nil {
+					see(t)
+				} else if nodes.Lacks(err) {
+					return nil
+				}
+				return nodes.Plain(err)
+			})
 		}
-		if err := fetching.Wait(); err != nil && !p.areWhole() {
+		if err := fetching.Wait(); err != nil && !found() {
 			return false, err
 		}
 	}
 	return true, nil
-}
-
-func (p *paidSteps) fetch(ctx context.Context, node string, id chain.Hash) error {
-	t, err := p.client.transactionAt(ctx, node, id)
-	if err == nil && t.Envelope().Terms() == p.record.Terms {
-		p.add(t.Step(), t.Envelope().Steps, t.Transfers())
-	} else if !nodes.Lacks(err) {
-		return nodes.Plain(err)
-	}
-	return nil
 }

@@ -303,7 +303,7 @@ func ReadProposal(text []byte) (*Proposal, error) {
 	draft, steps, err := tx.ParseDraft(file.Envelope, encoded)
 	if err != nil {
 		return nil, err
-	} else if e := draft.Envelope(); e.ID != tx.HashID(file.ID) || file.ID != PlainID(file.ID) || !hasItsDate(e, file.ID) {
+	} else if e := draft.Envelope(); !isNamed(e, file.ID, steps[0].Cancel) {
 		return nil, fmt.Errorf("the proposal is not for the order %.40q that it names", file.ID)
 	} else if !isInItsSpace(e, &steps[0]) {
 		return nil, fmt.Errorf("the proposal keeps the ID %.40q where no wallet would look for it, so it could take effect twice", file.ID)
@@ -318,12 +318,15 @@ func ReadProposal(text []byte) (*Proposal, error) {
 	return p, nil
 }
 
-// hasItsDate reports that a wallet would give the ID the envelope's date.
-func hasItsDate(e *tx.Envelope, id string) bool {
+// isNamed reports that a wallet would make the envelope's ID and date of a name. A cancel may name an order by its key.
+func isNamed(e *tx.Envelope, id string, cancels bool) bool {
+	if cancels && e.Lasting() && id == GrantName(e.Key()) {
+		return true
+	}
 	var placed time.Time
 	if !e.Lasting() {
 		placed = time.Unix(int64(e.Date), 0)
 	}
 	s, err := named(*e, id, placed)
-	return err == nil && s.envelope.Date == e.Date && s.envelope.Made == e.Made
+	return err == nil && s.id == id && s.envelope.ID == e.ID && s.envelope.Date == e.Date && s.envelope.Made == e.Made
 }

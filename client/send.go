@@ -48,7 +48,7 @@ func (c *Client) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 }
 
 // Wait returns once a payment that anyone sent has an outcome that is proven that firm.
-// A transaction that is dropped has no proof, and gives a *Refusal with the code order_closed.
+// A transaction that is dropped has no proof, and gives a *Refusal with the code dropped.
 func (c *Client) Wait(ctx context.Context, id chain.Hash, want Firmness) (Outcome, error) {
 	return c.await(ctx, id, want, nil)
 }
@@ -82,7 +82,7 @@ func (w *wait) round(ctx context.Context) error {
 	// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
 	// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
 	// A dropped transaction has none, so enough nodes' word of that ends it too.
-	if w.payment == nil && errors.Is(err, nodes.ErrRefused) && nodes.HasCode(err, api.CodeOrderClosed) {
+	if errors.Is(err, nodes.ErrRefused) && nodes.HasCode(err, api.CodeDropped) {
 		return err
 	} else if errors.Is(err, nodes.ErrRefused) && (w.taken || nodes.HasCode(err, api.CodeExpired)) {
 		return nodes.Plain(err)

@@ -94,7 +94,7 @@ func (c *cancel) run(ctx context.Context, p *payer) {
 	if !c.isPayroll {
 		outcome, c.err = p.cancelOrder(ctx, c.note)
 	}
-	if c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0) {
+	if _, isKey := client.KeyIn(c.ID); c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0 && !isKey) {
 		line, c.err = p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
 		outcome = line.Order()
 	}

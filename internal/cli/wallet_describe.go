@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +85,7 @@ func (o shownOrder) operands() string {
 	if o.Rows > 0 {
 		return shellFlag("--name", o.ID) + placedFlag(o.Placed)
 	}
-	return cmp.Or(o.ID, "?") + placedFlag(o.Placed)
+	return o.ID + placedFlag(o.Placed)
 }
 
 func (o shownOrder) words() string {

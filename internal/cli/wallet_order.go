@@ -162,6 +162,8 @@ func (p *payer) noteBeyondID(id string, unfinished []*note) (found *note, _ erro
 func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
 	if n.path != "" {
 		return p.lookIn(ctx, n, n.Space)
+	} else if isOpen, err := p.namesOpenOrder(ctx, n); isOpen || err != nil {
+		return client.Outcome{Key: n.ID, State: client.Open}, err
 	}
 	if p.access.Grant != "" {
 		if g, _, err := p.nodes.Grant(ctx, p.Address(), p.access.Grant); err == nil {
@@ -190,6 +192,23 @@ func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
 		err = p.checkNoMerchant(ctx, n, payee)
 	}
 	return outcome, err
+}
+
+// namesOpenOrder reports that a user has given the key by which the command pending lists another device's order.
+func (p *payer) namesOpenOrder(ctx context.Context, n *note) (bool, error) {
+	key, isKey := client.KeyIn(n.ID)
+	if !isKey {
+		return false, nil
+	}
+	view, err := p.nodes.Records(ctx, p.Address(), key)
+	if err != nil {
+		return false, err
+	}
+	record, err := view.Order(key)
+	if err == nil && record.State != tx.Unknown && record.State != tx.Open {
+		err = fmt.Errorf("the order %s is open no more: it is %s", n.ID, record.State)
+	}
+	return record.State == tx.Open, err
 }
 
 func (n *note) isLasting() bool { return n.Placed.IsZero() && client.DateOfID(n.ID).IsZero() }
@@ -233,7 +252,11 @@ func (p *payer) checkNoMerchant(ctx context.Context, n *note, payee chain.Key) e
 
 // cancelOrder signs in the order's space, since in any other it would stop nothing.
 func (p *payer) cancelOrder(ctx context.Context, n *note) (client.Outcome, error) {
-	if n.path == "" && (n.isLasting() || p.access.Grant != "") {
+	if isOpen, err := p.namesOpenOrder(ctx, n); err != nil {
+		return client.Outcome{}, err
+	} else if key, _ := client.KeyIn(n.ID); isOpen {
+		return p.CancelOpen(ctx, key)
+	} else if n.path == "" && (n.isLasting() || p.access.Grant != "") {
 		if _, err := p.look(ctx, n); errors.Is(err, errOwnOrder) || ctx.Err() != nil {
 			return client.Outcome{}, err
 		}

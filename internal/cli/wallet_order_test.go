@@ -67,6 +67,19 @@ func TestEveryPayingCommandIsNotedAndCanBeCancelled(t *testing.T) {
 		s.fails("wallet show bill-3"+who, "an order of its own")
 		s.says("wallet show bill-3 --grant music"+who, "not paid so far")
 	})
+	run("an order that a hot key has left open is cancelled by its key", func(t *testing.T, s shell, payee string) {
+		hot, who := s.newKey("hot.toml"), " --account "+keys.FormatAddress(s.key().Public())+" --grant hot --key hot.toml --no-record"
+		s.says("wallet grant make hot --limit 9000 --period 1d --signers " + hot)
+		s.write("pay.csv", longPayroll(payee, 1002))
+		s.isHalfPaid(net, "pay.csv"+who, "secret")
+		s.says("wallet grant end hot")
+		key := strings.Fields(s.says("wallet pending", "holds 2"))[0]
+		s.says("wallet cancel "+key+" --unsigned cancel.json", "lacks a signature")
+		s.says("wallet sign cancel.json --dry-run")
+		s.fails("wallet cancel "+key, "CANCELLED, after up to 1,000 rows")
+		s.says("wallet grant list", "reserved 0")
+		s.fails("wallet cancel "+key, "open no more")
+	})
 	run("a request is known by its link, and its number", func(t *testing.T, s shell, payee string) {
 		link := strings.TrimSpace(s.says("wallet request 5 --reference 1001 --to " + payee))
 		s.fails("wallet request 5 --id=", "--id is empty")

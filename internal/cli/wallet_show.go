@@ -146,7 +146,7 @@ func (p *payer) lookAll(ctx context.Context, notes []*note) ([]shownOrder, error
 		delete(holds, key)
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(holds), chain.OrderKey.Compare) {
-		orders = append(orders, shownOrder{State: client.Open, Reserved: uint64(holds[key])})
+		orders = append(orders, shownOrder{ID: client.GrantName(key), State: client.Open, Reserved: uint64(holds[key])})
 	}
 	return orders, err
 }
@@ -158,12 +158,13 @@ func (f *walletFlags) printOrders(orders []shownOrder, asJSON any) error {
 	rows := newTable()
 	for _, o := range orders {
 		var what string
+		_, isKey := client.KeyIn(o.ID)
 		switch {
 		case o.Transfer != nil:
 			what = fmt.Sprintf("%s to %s, with reference %s", number(o.Amount), o.To, reference(o.Reference))
 		case o.Rows > 0:
 			what = "a payroll of " + counted(o.Rows, "row")
-		case o.ID == "":
+		case isKey && o.Reserved > 0:
 			what = fmt.Sprintf("a payroll from another device, which holds %s", number(o.Reserved))
 		case o.State == client.Unpaid && o.Placed.IsZero() && client.DateOfID(o.ID).IsZero():
 			what = "if the order had a --placed, give that"

@@ -6,7 +6,7 @@
 
 **Cause.** The node refused the proof under the code of a payment that is still pending.
 
-**Fix.** It answers `order_closed`, and both libraries end the call once enough nodes do. The error says to look the order up, and claims no proof.
+**Fix.** It answers with the new code `dropped`, and both libraries end the call once enough nodes do. The error says to look the order up, and claims no proof.
 
 **Cost.** None.
 

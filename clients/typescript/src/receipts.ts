@@ -106,7 +106,7 @@ export class Wait {
     // No node's refusal shows that it won't pay. But a dropped transaction will never have a proof.
     const sweep = () => this.chain.nodes.sweep(this.signal, (node) => this.#poll(node));
     return retry(this.signal, () =>
-      sweep().catch((error: unknown) => Promise.reject(hasCode(error, "order_closed") ? error : new Error(messageOf(error)))),
+      sweep().catch((error: unknown) => Promise.reject(hasCode(error, "dropped") ? error : new Error(messageOf(error)))),
     );
   }
 

@@ -88,9 +88,9 @@ func TestAWaitForADroppedTransactionEnds(t *testing.T) {
 	_, err = c.Wait(ctx, beaten.ID(), client.Final)
 	_, again := c.Receipt(ctx, beaten.ID())
 	for _, err := range []error{err, again} {
-		if refusal, refused := errors.AsType[*client.Refusal](err); !refused || refusal.Code != api.CodeOrderClosed || ctx.Err() != nil {
+		if refusal, refused := errors.AsType[*client.Refusal](err); !refused || refusal.Code != api.CodeDropped || ctx.Err() != nil {
 			t.Errorf("Go says %v", err)
 		}
 	}
-	newWorker(t, net, 0).want(fmt.Sprintf(`client.wait(%q, "final")`, beaten.ID()), "Refusal: order_closed")
+	newWorker(t, net, 0).want(fmt.Sprintf(`client.wait(%q, "final")`, beaten.ID()), "Refusal: dropped")
 }

@@ -121,7 +121,7 @@ func (pr *prover) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptpr
 	return p, nil
 }
 
-var errNoProofOfDrop = api.Refuse(api.CodeOrderClosed, "it is dropped, which has no proof; another signing may have paid its order, so look that up")
+var errNoProofOfDrop = api.Refuse(api.CodeDropped, "the transaction is dropped, which has no proof; another signing may have paid its order, so look that up")
 
 // prove returns history.ErrBusy if a reset or pruning comes between its steps.
 func (pr *prover) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {

@@ -169,7 +169,7 @@ func TestATransactionIsDroppedOnlyIfItNeverEntered(t *testing.T) {
 	n.wantTransaction(loser, chain.StatusPending, "")
 	n.Finalize(n.Head().Height)
 	n.wantTransaction(loser, chain.StatusDropped, chain.ReasonReplaced)
-	wantRefusal(t, n.do(http.MethodGet, fmt.Sprintf("/v1/transactions/%s/proof", loser.ID()), nil), http.StatusConflict, api.CodeNoProof, "records")
+	wantRefusal(t, n.do(http.MethodGet, fmt.Sprintf("/v1/transactions/%s/proof", loser.ID()), nil), http.StatusConflict, api.CodeDropped, "its order")
 	n.tick(chain.OrderLife + time.Second)
 	n.settle()
 	n.wantTransaction(late, chain.StatusDropped, chain.ReasonExpired)
