@@ -2,7 +2,7 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as v from "valibot";
-import { controllersSpace } from "./access.js";
+import { controllersSpace, grantName } from "./access.js";
 import { hexOf } from "./digest.js";
 import { ensure, Lasting, messageOf } from "./errors.js";
 import { type Signer, signed } from "./key.js";
@@ -19,7 +19,7 @@ import { nameOfOrder } from "./order.js";
 import { assertWith, checkAssertion, type Passkey } from "./passkey.js";
 import { Reader } from "./reader.js";
 import { Bytes, Hash, type Hex, list, shaped } from "./shapes.js";
-import { Draft, type Envelope, readDraft, readStep, type Signature, type Step } from "./transaction.js";
+import { Draft, type Envelope, orderKeyOf, readDraft, readStep, type Signature, type Step } from "./transaction.js";
 import { describeKeyholders, type Hints, nameOfGrant, quoted, wordsOf } from "./words.js";
 
 /** A RemoteKey lies in a service, which can take its time, read what it signs, and refuse. */
@@ -172,11 +172,13 @@ export class Proposal {
     const draft = readDraft(file.envelope, file.steps);
     const { payer, id, date, made } = draft.envelope;
     const name = nameOfOrder(payer, { key: file.id, ...(date > 0n && { placed: new Date(1000 * Number(date)) }) });
+    const proposal = new Proposal(file.id, draft, { grants: file.grants, withdrawsTo: file.withdraws_to });
+    // A cancel may name an order by its key in the ledger.
+    const isByKey = !date && proposal.steps[0]?.cancels && file.id === grantName(orderKeyOf(draft.envelope));
     ensure(
-      name.key === file.id && name.id === id && name.date === date && name.made === made,
+      isByKey || (name.key === file.id && name.id === id && name.date === date && name.made === made),
       `the proposal is not for the order ${quoted(file.id)} that it names`,
     );
-    const proposal = new Proposal(file.id, draft, { grants: file.grants, withdrawsTo: file.withdraws_to });
     ensure(
       isInItsSpace(draft.envelope, proposal.steps[0] ?? {}),
       `the proposal keeps the ID ${quoted(file.id)} where no wallet would look for it, so it could take effect twice`,

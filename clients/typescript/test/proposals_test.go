@@ -66,6 +66,7 @@ func TestProposalsReadAndSignAsInGo(t *testing.T) {
 	add("own", func(e *tx.Envelope) { e.Payer = tx.Authority{Account: key(0)} }, tx.Step{Cancel: true})
 	add("two roles", func(e *tx.Envelope) { e.Sponsor = &tx.Authority{Account: key(0)} }, pay)
 	add("no grant", amending, tx.Step{Cancel: true})
+	add(client.GrantName(hot), func(e *tx.Envelope) { e.ID, e.Space = tx.HashID("hot"), tx.ControllersSpace }, tx.Step{Cancel: true})
 	add("again", func(e *tx.Envelope) { e.Date = 1.7e9 }, pay)
 	add("unmigrated", func(e *tx.Envelope) { e.Cutover = tx.Never }, pay)
 	add("handover", amending,
