@@ -81,6 +81,7 @@ def bit(data: bytes, place: int) -> int:
 class Chain:
     id: bytes
     anchor: Ed25519PublicKey
+    first_fee: int
 
 
 def read_toml(path: Path) -> Json:
@@ -131,6 +132,7 @@ class Order:
         require(name and name.isprintable(), "the ID must be printable UTF-8, and not empty")
         require(not re.match("auto-[0-9]", name), "a wallet made that ID and gave it a date, so repeat it there")
         require(len(transfers) <= MAX_TRANSFERS, f"one transaction takes at most {MAX_TRANSFERS} transfers")
+        self.count = len(transfers)
         self.total = sum(amount for _, amount, _ in transfers)
         require(self.total <= MAX_AMOUNT, f"the amounts add up to more than {MAX_AMOUNT}")
 
@@ -152,11 +154,12 @@ class Order:
     def record_key(self, account_index: int) -> bytes:
         return struct.pack(">IB", account_index, 3) + self.series.to_bytes(3, "big") + self.number.to_bytes(7, "big")
 
-    def sign(self, chain: Chain, since: int, cutover: int) -> bytes:
+    def sign(self, chain: Chain, since: int, cutover: int, fee: int, opening_fee: int) -> bytes:
+        max_fee = min(fee * self.count + opening_fee * (self.count + 1), MAX_AMOUNT)  # each payee, and the record
         envelope = (
             struct.pack(">BB32s32sI", 1, 0, chain.id, self.id, 0)  # version, flags, chain, ID, no date
             + struct.pack(">32sHQII", self.root, 1, self.total, 0, 0)  # root, steps, total, placed, asset
-            + struct.pack(">IIIQ", since, since + MAX_LIFE_SECONDS, cutover, MAX_AMOUNT)  # any fee that is in force
+            + struct.pack(">IIIQ", since, since + MAX_LIFE_SECONDS, cutover, max_fee)
             + self.payer + b"\0"  # the account signs by its own key
         )
         return envelope + self.step + b"\0" + self.signing_key.sign(sha256(b"kestrel/transaction/v1" + envelope))
@@ -281,7 +284,9 @@ def advance(node: str, chain: Chain, order: Order) -> None:
 
     # The cutover needs no proof, because the ledger refuses a wrong one.
     require(answer["cutover"] != NEVER, "this key has made plain payments, so migrate it or use a new key")
-    signed = order.sign(chain, int(batch["time"]) // 1000, answer["cutover"])
+    # Nor do changed fees: the ledger charges only the true ones, and refuses a limit that is below them.
+    rules = call(f"{node}/v1/rules", chain)["in_force"] if "rules" in proof else {"fee": chain.first_fee, "opening_fee": 0}
+    signed = order.sign(chain, int(batch["time"]) // 1000, answer["cutover"], int(rules["fee"]), int(rules["opening_fee"]))
     receipt = call(f"{node}/v1/transactions?wait=final&timeout=5s", chain, {"transaction": signed.hex()})
     raise NotYet(f"the node's last word was {receipt}")
 
@@ -315,7 +320,8 @@ def main() -> None:
         genesis = read_toml(args.genesis)
         identity = chain_id(genesis)
         reading = "the anchor's key"
-        chain = Chain(identity, Ed25519PublicKey.from_public_bytes(bytes32(args.anchor_key or genesis["anchor"])))
+        anchor = Ed25519PublicKey.from_public_bytes(bytes32(args.anchor_key or genesis["anchor"]))
+        chain = Chain(identity, anchor, int(genesis["fee"]))
         reading = str(args.key)
         key = Ed25519PrivateKey.from_private_bytes(bytes32(read_toml(args.key)["seed"]))
     except (OSError, ValueError, KeyError, TypeError) as error:

@@ -223,6 +223,10 @@ func TestPayFromPython(t *testing.T) {
 		}
 	}
 
+	net.ChangeRules(chain.Settings{"fee": "5", "opening_fee": "2"})
+	devnettest.Eventually(t, "the change to be anchored", func() bool { return must.Get(net.Client().Rules(net.Context)).InForce.Fee == 5 })
+	p.expect(paid, "dearer", transfer(keys.Generate().Public(), "1"))
+
 	successor := net.ReplaceAnchorKey().String()
 	// This order is final only under the new key, so the node shows that key's signature from here on.
 	p.fromGo("later", tx.Step{Transfers: []tx.Transfer{{To: shop, Amount: 1}}})

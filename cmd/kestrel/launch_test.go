@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 var hexID = regexp.MustCompile(`[0-9a-fA-F]{64}`)
@@ -48,6 +49,11 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	refuse(t, "kestrel launch join", "node", "--home", in(0))
 	payer, payee := hexID.FindString(succeed(t, "wallet", "new", "--key", in("payer.toml"))), hexID.FindString(succeed(t, "wallet", "new", "--key", in("payee.toml")))
 	must.Pass(t, os.WriteFile(in("balances.csv"), []byte("Balance;Address\n\"1,000,000\";"+payer+"\n"), 0o600))
+	public := keys.FormatAddress(keys.TestWallet(keys.DevnetFamily, 0).Public())
+	must.Pass(t, os.WriteFile(in("rehearsal.csv"), []byte("address,balance\n"+public+",5\n"), 0o600))
+	if said := succeed(t, append(assemble, "--out", in("rehearsal"), "--chain", "Café", "--balances", in("rehearsal.csv"), "--fee-account", payee)...); !strings.Contains(said, "anyone can spend") {
+		t.Errorf("of a test wallet's balance it says %s", said)
+	}
 	succeed(t, append(assemble, "--out", in("bundle"), "--chain", "Café", "--balances", in("balances.csv"), "--fee-account", payee, "--epoch", "4s")...)
 	_, terms, _ := strings.Cut(succeed(t, "launch", "verify", in("bundle"), "--balances", in("balances.csv")), "Chain ID:")
 	refuse(t, "holds the chain", "launch", "join", in("bundle"), "--home", in(0), "--chain-id", strings.ToLower(payer))

@@ -114,12 +114,15 @@ func (c *launchAssemble) Run() error {
 	if c.Start.IsZero() {
 		c.Start = time.Now().Truncate(time.Second)
 	}
+	hasTestWallet := isTestWallet(feeAccount)
 	bundle, err := launch.Assemble(c.Out, chain.Genesis{
 		Name: c.Chain, Time: chain.TimeOf(c.Start), Epoch: c.Epoch, BlockInterval: c.BlockInterval,
 		Fee: c.Fee, FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch, OrderTable: c.OrderTable,
-	}, c.Applications, wallets, showAccounts)
+	}, c.Applications, notingTestWallets(wallets, &hasTestWallet), showAccounts)
 	if err != nil {
 		return err
+	} else if hasTestWallet {
+		fmt.Fprintf(os.Stderr, "WARNING: Launch this chain only as a rehearsal. Its fee account or an opening balance is %s.\n", testKeyWords)
 	}
 	printTerms(bundle)
 	fmt.Printf("Hand the folder %s to every operator, who checks it with 'kestrel launch verify'.\n", c.Out)

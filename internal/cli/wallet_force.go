@@ -36,7 +36,7 @@ func (c *walletWithdrawCommand) force(ctx context.Context, toOwnKey bool) error 
 		})
 		if err != nil {
 			return fmt.Errorf("this run has sent nothing: %w", adviseOnPayee(err))
-		} else if err := c.checkNoTestWallet(to); err != nil {
+		} else if err := c.checkNoTestWallet(to, c.AsRead); err != nil {
 			return err
 		}
 		posted := false

@@ -112,7 +112,7 @@ func (f *orderFlags) send(ctx context.Context, p *payer, s singleOrder, underWay
 	})
 	if err != nil {
 		return fmt.Errorf("this run has sent nothing: %w", adviseOnPayee(err))
-	} else if err := f.checkNoTestWallet(s.transfer.To); err != nil {
+	} else if err := f.checkNoTestWallet(s.transfer.To, f.AsRead); err != nil {
 		return err
 	}
 	paid := s.transfer

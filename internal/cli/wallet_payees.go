@@ -44,7 +44,7 @@ func (f *payeeFlags) keyOf(ctx context.Context, p keys.Payee, anchor string) (ch
 		return has, err
 	})
 	if err == nil { // it needs only the genesis file
-		err = (&chainFlags{Devnet: f.Devnet, Genesis: f.Genesis, Anchor: anchor, Node: []string{anchor}}).checkNoTestWallet(address)
+		err = (&chainFlags{Devnet: f.Devnet, Genesis: f.Genesis, Anchor: anchor, Node: []string{anchor}}).checkNoTestWallet(address, f.AsRead)
 	}
 	return address, adviseOnPayee(err)
 }

@@ -44,6 +44,7 @@ type walletRequestCommand struct {
 	Share     []share     `sep:"none" placeholder:"ADDRESS=AMOUNT" help:"Pay this to another on top, in the same transaction. It may be repeated."`
 	Until     *moment     `placeholder:"TIME" help:"When wallets stop paying it, such as 2027-01-31T09:00:00Z."`
 	QR        string      `name:"qr" type:"path" placeholder:"FILE.png" help:"Write the link as a QR code too."`
+	AsRead    bool        `help:"Accept a payee with no checksum, since every digit has been checked, or a test wallet in a rehearsal."`
 	walletFlags
 	chainFlags
 }
@@ -65,9 +66,9 @@ func (c *walletRequestCommand) Run(ctx context.Context) error {
 		if r.Chain = nodes.ChainID(); c.To == nil {
 			r.To, err = c.public()
 		} else {
-			r.To, err = c.To.Key(keys.AsRead(false))
+			r.To, err = c.To.Key(keys.AsRead(c.AsRead))
 		}
-		if err = cmp.Or(err, c.checkNoTestWallet(r.To)); err != nil {
+		if err = cmp.Or(err, c.checkNoTestWallet(r.To, c.AsRead)); err != nil {
 			return err
 		}
 		link, err := r.Link()

@@ -6,7 +6,7 @@
 
 **Cause.** One sentence served all keys, and test keys are the same on every chain.
 
-**Fix.** The commands say that anyone can spend it. `deposit`, `pay`, `withdraw` and `request` refuse the first 1,024 test addresses unless the genesis file is a test chain's. Refusing to sign with such a key would have stopped only its owner.
+**Fix.** The commands say that anyone can spend it. `deposit`, `pay`, `withdraw` and `request` refuse the first 1,024 test addresses unless the genesis file is a test chain's, or a rehearsal adds `--as-read`. `launch assemble` warns of them. Refusing to sign with such a key would have stopped only its owner.
 
 **Cost.** Those commands derive 1,024 addresses on a launched chain.
 
