@@ -182,16 +182,23 @@ func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
 		}
 	}
 	outcome, err := p.lookIn(ctx, n, chain.Key{})
-	if err == nil && outcome.State == client.Unpaid && n.isLasting() { // it may be a grant's name
-		if change, err := p.lookIn(ctx, n, tx.ControllersSpace); err != nil || change.State != client.Unpaid {
-			outcome = change
-			return outcome, cmp.Or(err, p.checkNoMerchant(ctx, n, payee))
-		}
-	}
-	if n.Space = (chain.Key{}); err == nil && outcome.State != client.Unpaid {
+	if err == nil && outcome.State != client.Unpaid {
 		err = p.checkNoMerchant(ctx, n, payee)
+	} else if err == nil && n.isLasting() {
+		err = p.checkNoGrant(ctx, *n)
 	}
 	return outcome, err
+}
+
+var errGrantsName = errors.New("that is the name of a grant, which 'kestrel wallet grant' lists and ends")
+
+// checkNoGrant keeps a user from taking the state of an unpaid ID for that of the grant with its name.
+func (p *payer) checkNoGrant(ctx context.Context, n note) error {
+	change, err := p.lookIn(ctx, &n, tx.ControllersSpace)
+	if err == nil && change.State == client.Paid {
+		return fmt.Errorf("no payment has paid under %q so far; %w", n.ID, errGrantsName)
+	}
+	return err
 }
 
 // namesOpenOrder reports that a user has given the key by which the command pending lists another device's order.
@@ -257,7 +264,10 @@ func (p *payer) cancelOrder(ctx context.Context, n *note) (client.Outcome, error
 	} else if key, _ := client.KeyIn(n.ID); isOpen {
 		return p.CancelOpen(ctx, key)
 	} else if n.path == "" && (n.isLasting() || p.access.Grant != "") {
-		if _, err := p.look(ctx, n); errors.Is(err, errOwnOrder) || ctx.Err() != nil {
+		switch _, err := p.look(ctx, n); {
+		case errors.Is(err, errGrantsName):
+			fmt.Fprintf(os.Stderr, "This cancels only a payment under %q: %v.\n", n.ID, errGrantsName)
+		case err != nil && (n.Space != chain.Key{} || errors.Is(err, errOwnOrder) || ctx.Err() != nil): // the cancel reports any other
 			return client.Outcome{}, err
 		}
 	}

@@ -48,7 +48,8 @@ func TestEveryPayingCommandIsNotedAndCanBeCancelled(t *testing.T) {
 			if who != "" {
 				s.fails("wallet show bill-1 --no-record"+who, "Repeat the pull or the capture")
 				s.says("wallet show bill-1", "not paid so far") // the customer's own ID is another
-				s.says("wallet show ride", "PAID")
+				s.fails("wallet show ride", "the name of a grant")
+				s.fails("wallet cancel ride", "the name of a grant")
 				who += " --grant ride"
 			}
 			s.fails("wallet cancel bill-1"+who, "PAID", "too late")

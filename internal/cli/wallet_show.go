@@ -57,7 +57,7 @@ func (p *payer) closeNote(n *note, o shownOrder) error {
 }
 
 type walletShowCommand struct {
-	ID     string        `arg:"" help:"The order's ID, a request's link, or the name of a payroll or a grant."`
+	ID     string        `arg:"" help:"The order's ID, a request's link, or the payroll's name."`
 	Placed *moment       `placeholder:"TIME" help:"The date that the order was given with --placed."`
 	Grant  string        `placeholder:"NAME" help:"The grant that it was signed under."`
 	Payee  *keys.Address `placeholder:"ADDRESS" help:"For a pull or a capture, the grant's payee, if that is not the key's address."`
