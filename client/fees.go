@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 	"slices"
 
 	"harbor.example/kestrel/api"
@@ -180,4 +182,32 @@ func (c *Client) finalRules(ctx context.Context, node string) (book *chain.RuleB
 		return nil, block, nil, fmt.Errorf("its proof of the rules does not hold: %w", err)
 	}
 	return book, block, p.Enacted, nil
+}
+
+// priceIn asks about the payees only on a chain that charges for opening an account.
+func (c *Client) priceIn(ctx context.Context, p *Preview, unpaid []tx.Transfer, weight int) error {
+	rules, err := c.Rules(ctx)
+	expiry := chain.TimeOf(c.nodes.Now()).Add(chain.OrderLife)
+	fee := rules.MostFee(expiry, false)
+	openingFee := rules.MostFee(expiry, true) - fee
+	if p.Fees = timesCapped(fee, weight); err != nil || openingFee == 0 {
+		return err
+	}
+	payees := payeesOf(unpaid)
+	slices.SortFunc(payees, chain.Key.Compare)
+	unopened, err := c.Unopened(ctx, slices.Compact(payees))
+	p.Unopened = len(unopened)
+	if p.Fees = addCapped(p.Fees, timesCapped(openingFee, p.Unopened)); p.State == Unpaid {
+		p.Fees = addCapped(p.Fees, openingFee) // for its record
+	}
+	return err
+}
+
+func addCapped(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
+
+func timesCapped(fee uint64, times int) uint64 {
+	if over, product := bits.Mul64(fee, uint64(times)); over == 0 {
+		return product
+	}
+	return math.MaxUint64
 }

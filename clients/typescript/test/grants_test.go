@@ -198,7 +198,7 @@ func TestTheManualsJobs(t *testing.T) {
 		j.has("sponsor.address", opening-1000-(1+3+9)*fee) // a passkey weighs eight
 		j.want(`client.history(cafe).then(async ({rows}) => client.feesOf([rows[0], await client.receipt(kestrel.transferIn(rows[0].payment).transaction)]))`, fmt.Sprint(9*fee, ",", 9*fee))
 		const coffee = `.pay({key: "coffee 2", to: cafe, amount: 700n}, "final", {maxFee: 100n})`
-		j.wantError(`everyday.pay({key: "coffee 2", to: cafe, amount: 700n})`, "Unsigned", "has not signed the copy")
+		j.wantError(`everyday.pay({key: "coffee 2", to: cafe, amount: 700n}, "final", {maxFee: 101n})`, "Unsigned", "has not signed the copy")
 		j.wantError(`new Wallet(client, {...sponsored, keys: [phone, provider]})`+coffee, "Unsigned", "a signature for the account's controller")
 		for _, fault := range []proto.WebAuthnSetResponseOverrideBits{{IsBogusSignature: true}, {IsBadUV: true}, {IsBadUP: true}} {
 			fault.AuthenticatorID = device

@@ -1183,7 +1183,7 @@ components:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
                 nonce_used, key_converted, needs_conversion, dated_ahead, order_closed, refused, not_switched_on,
-                no_proof, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, chain_closed, too_large, overloaded, internal, not_ready, cut_off]
+                no_proof, dropped, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, chain_closed, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
             refusal: {type: string, description: "For a transaction: why the ledger does not take it, such as `funds` or `id_taken`."}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
