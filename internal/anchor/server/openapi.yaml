@@ -615,6 +615,7 @@ components:
         fork: {type: integer}
         yields: {type: boolean}
         heeds_stamp: {type: boolean}
+        no_past: {type: boolean}
     Fork:
       type: object
       required: [bit, other]
