@@ -280,6 +280,18 @@ func TestTheRestOfACorrectedPayrollPaysOnce(t *testing.T) {
 		w.runs(w.device(), rest(w, Payroll{Name: "wages/rest", Rows: p.Rows}, "wages/rest/rest", 1500), ErrCancelled)
 		w.hasPaidRows(paidRows(p, o))
 	})
+	tell(t, "though the last release has signed it past a cancelled name", func(w *world) {
+		w.runs(w.device(), payrollOf("wages", 1), nil)
+		must.Get(w.device().CancelPayroll(w.soon(), Payroll{Name: "wages/rest"}))
+		w.begins(payrollOf("wages/rest/rest", 5), 0)
+		for range 3 {
+			must.Get(w.device().CancelPayroll(w.soon(), Payroll{Name: "wages"}))
+		}
+		if line := must.Get(w.device().Line(w.soon(), "wages")); len(line) != 4 {
+			w.Errorf("the repeats have made a line of %d names", len(line))
+		}
+		w.hasPaid(1)
+	})
 	tell(t, "and not at all once a later sheet has left no row", func(w *world) {
 		w.runs(w.device(), payrollOf("wages", 1), nil)
 		w.begins(rest(w, payrollOf("wages", 1, 5), "wages/rest", 1), 0)

@@ -58,8 +58,8 @@ func (w *Wallet) Line(ctx context.Context, name string) ([]Part, error) {
 	return w.walk(ctx, PlainID(name), false, false)
 }
 
-// walk is Line. If it ends the line, it cancels each part that is open, and an unused name that follows one which has begun.
-func (w *Wallet) walk(ctx context.Context, name string, ends, followsBegun bool) (line []Part, _ error) {
+// walk is Line. If it ends the line, it cancels each part that is open, and an unused name that may be on its way.
+func (w *Wallet) walk(ctx context.Context, name string, ends, mayBeSigned bool) (line []Part, _ error) {
 	for ; len(name) <= maxIDBytes; name += RestSuffix {
 		order, err := lasting(w.base, name)
 		if err != nil {
@@ -70,7 +70,9 @@ func (w *Wallet) walk(ctx context.Context, name string, ends, followsBegun bool)
 			return line, err
 		}
 		record, _ := view.Order(order.envelope.Key()) // Records has checked that it is covered
-		if ends && (record.State == tx.Open || record.State == tx.Unknown && followsBegun) {
+		// The last release signed a correction past a name that it found cancelled.
+		wasPassed := mayBeSigned && record.State == tx.Cancelled && (len(line) == 0 || line[len(line)-1].HasBegun())
+		if ends && (record.State == tx.Open || record.State == tx.Unknown && mayBeSigned) {
 			ended, err := w.cancel(ctx, order)
 			if err != nil {
 				return line, fmt.Errorf("cancel the correction %q: %w", name, err)
@@ -78,7 +80,7 @@ func (w *Wallet) walk(ctx context.Context, name string, ends, followsBegun bool)
 			record = ended.record
 		}
 		state := map[tx.State]State{tx.Unknown: Unpaid, tx.Open: Open, tx.Done: Paid, tx.Cancelled: Cancelled, tx.Old: Dropped}[record.State]
-		if line, followsBegun = append(line, Part{name, state, order, record}), hasBegun(record); state == Unpaid {
+		if line, mayBeSigned = append(line, Part{name, state, order, record}), hasBegun(record) || wasPassed; state == Unpaid {
 			break
 		}
 	}

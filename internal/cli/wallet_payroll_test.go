@@ -245,7 +245,7 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 				t.Fatalf("in the statement, %v does not follow from %v", lines[i], lines[i-1])
 			}
 		}
-		if len(lines) != 2+1002+2 {
+		if len(lines) != 2+1002+3 {
 			t.Errorf("the statement has %d lines; want one for each row, and one for each cancel", len(lines)-2)
 		}
 	})

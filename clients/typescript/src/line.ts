@@ -33,12 +33,16 @@ export interface Hands {
 /** Returns the parts after one, up to the first unused name. If it ends them, it cancels each that is open or could begin. */
 async function walk(hands: Hands, from: Part, ends: boolean): Promise<Part[]> {
   const line: Part[] = [];
+  let mayBeSigned = hasBegun(from.record);
   for (let last = from; last.state !== "unpaid" && new TextEncoder().encode(last.name.key + suffix).length <= 200; ) {
     const { name } = hands.sheetOf({ name: last.name.key + suffix, rows: [] });
     let part: Omit<Part, "name"> = await hands
       .see(name)
       .catch((error: unknown) => (error instanceof OldOrder ? { state: "dropped" as const } : Promise.reject(error)));
-    if (ends && (part.state === "open" || (part.state === "unpaid" && hasBegun(last.record)))) part = await hands.cancel(name);
+    // The last release signed a correction past a name that it found cancelled.
+    const wasPassed = part.state === "cancelled" && hasBegun(last.record);
+    if (ends && (part.state === "open" || (part.state === "unpaid" && mayBeSigned))) part = await hands.cancel(name);
+    mayBeSigned = wasPassed || hasBegun(part.record);
     last = { ...part, name };
     line.push(last);
   }

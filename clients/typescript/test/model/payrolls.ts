@@ -115,7 +115,7 @@ export const payrolls: Stories = {
     same((await s.open().cancelPayroll({ name: "wages" })).paid.length, "0");
     await s.enter(...others);
     await fails(s.wallet.payPayroll(large()), /^Cancelled/);
-    same([await total(s), s.cluster.ledger.head.balance], "1000,97998");
+    same([await total(s), s.cluster.ledger.head.balance], "1000,97997");
   },
 
   async "a correction pays each row once, however often it is run and under whichever name"(s) {
@@ -162,6 +162,15 @@ export const payrolls: Stories = {
     same((await s.open().rest(sheet(1))).rows.length, "0");
     await s.enter(...late);
     await s.paid("1,0");
+  },
+
+  async "a cancel ends a correction that the last release has signed past a cancelled name"(s) {
+    await s.wallet.payPayroll(sheet(1));
+    await s.wallet.cancelPayroll({ name: "wages/rest" });
+    const late = await s.lost((options) => s.wallet.payPayroll({ ...sheet(5), name: "wages/rest/rest" }, options));
+    for (let i = 0; i < 3; i++) await s.open().cancelPayroll({ name: "wages" });
+    await s.enter(...late);
+    await s.paid("1,0,0");
   },
 
   async "a cancel ends a correction that has begun"(s) {
