@@ -23,10 +23,10 @@ func (t *OrderTable) tableQueries(orders, ends []query, i int, signed *tx.Signed
 	return orders, ends
 }
 
-// stampsFrom returns the first second of the stamps that take an ID at some second.
+// stampsFrom returns the first second of the stamps that take an ID for an order with a since.
 // Nodes differ in what they keep from the floor down, so none of that may count.
-func (t *OrderTable) stampsFrom(second uint64) uint64 {
-	return max(second+1-min(second, tx.StampLife), t.Floor()+1)
+func (t *OrderTable) stampsFrom(since uint64) uint64 {
+	return max(since+1-min(since, tx.StampLife), t.Floor()+1)
 }
 
 func (t *OrderTable) hasStamp(payer uint32, undated chain.OrderKey, second uint64) bool {
