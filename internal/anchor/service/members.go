@@ -115,7 +115,7 @@ func (s *seating) watchCopying() {
 	if version := s.publishedRoster().Version; c.entries == 0 || c.version != version {
 		*c = copying{version: version, entries: s.authority.Log().Len()}
 	}
-	if !c.told && (s.state.Stage == Alone || s.savedByQuorum() >= c.entries) {
+	if !c.told && (s.state.Stage == Alone || s.isClosed() || s.savedByQuorum() >= c.entries) {
 		c.told = true
 		s.port.Copied(c.version)
 	}

@@ -3,19 +3,16 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // The members restart together while the nodes still serve proofs. The nodes are then retired.
-func TestOpenAClosedChainsAnchorCannotSeatAMember(t *testing.T) {
+func TestAClosedChainsAnchorSeatsAMemberWithNoNodeLeft(t *testing.T) {
 	t.Parallel()
-	var wrong error
 	playClosable(t, 1, 3, func(w *world, g *anchorGroup) {
 		w.endChain(ending{death: "all are lost", returns: true})
 		g.listenFor = authority.RollCallTime
@@ -34,8 +31,7 @@ func TestOpenAClosedChainsAnchorCannotSeatAMember(t *testing.T) {
 			leader.do(func(life *memberLife) { _ = life.raft.Add(name, url) }) // it is repeated
 			return leader.life.raft.Status().Roster.Seat(name).Votes
 		}) {
-			wrong = errors.New("the new member never votes")
+			t.Error("the new member never votes")
 		}
 	})
-	openbug.Expect(t, wrong)
 }
