@@ -79,7 +79,7 @@ func TestAPaymentBehindAGapStopsNoPruning(t *testing.T) {
 		w.wallets.stopped, w.anchor.uploadTime = false, 700*time.Millisecond
 		w.shrinkDisks(w.nodes)
 		w.within(10*time.Minute, "the holder has stored twice what its disk holds", func() bool {
-			return statusOf(holders[0]).Counters.Payments*chain.EntrySize > 2*smallDisk
+			return statusOf(holders[0]).Counters.Entries*chain.EntrySize > 2*smallDisk
 		})
 		w.awaitRoom(w.nodesWhere((*node).running))
 
@@ -122,7 +122,7 @@ func TestAFallbackMayBeLargerThanTheNewSetsDisks(t *testing.T) {
 		release := w.holdProofs()
 		w.shrinkDisks(w.nodes[4:])
 		w.within(10*time.Minute, "more is unanchored than a small disk holds", func() bool {
-			return statusOf(w.nodes[0]).UnanchoredPayments*chain.EntrySize > smallDisk*3/2
+			return statusOf(w.nodes[0]).UnanchoredEntries*chain.EntrySize > smallDisk*3/2
 		})
 		last := w.smallPayment(payingWallets, 0)
 		w.nodes[0].process.submit(last)

@@ -59,6 +59,8 @@ type Overview struct {
 	// PaymentWait is the longest that a sampled payment has been able to pay, and NewAccountWait the same for those that open an account.
 	PaymentWait    int64 `json:"payment_wait_ms"`
 	NewAccountWait int64 `json:"new_account_wait_ms"`
+	// UnanchoredPayments is what a reset would roll back now.
+	UnanchoredPayments uint64 `json:"unanchored_payments"`
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.
 	OrphanedPayments uint64         `json:"orphaned_payments"`
 	LastReset        *api.PastReset `json:"last_reset,omitempty"`
@@ -176,6 +178,7 @@ func (con *console) look(ctx context.Context) (look, error) {
 	}
 	// The replica was asked before its step, and only that finds out whether the process has slept.
 	o.Ready = o.Ready && summary.Ready && con.summary().Ready
+	o.UnanchoredPayments, o.Counters.Payments = con.History.PaymentsAbove(o.Checkpoint.Height), summary.Payments
 	if o.HeadHeight > o.Height { // that this node's ledger stands still says nothing of the chain
 		o.HeadTime = max(o.HeadTime, o.Now.Add(-o.Overdue))
 	}

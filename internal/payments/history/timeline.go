@@ -18,6 +18,9 @@ type batch struct {
 	height chain.Height
 	fork   chain.Fork
 	count  uint32
+	// payments are its entries as countPayments has them. Until it is counted, each entry stands for one.
+	payments uint32
+	counted  bool
 	// run and first are where the index has it, unless it is empty.
 	run, first uint32
 	// gone says that its payments can no longer be read.
@@ -33,7 +36,7 @@ type batch struct {
 }
 
 func newBatch(header *chain.BatchHeader) *batch {
-	return &batch{BatchRef: header.Ref(), time: header.Time, count: header.Count}
+	return &batch{BatchRef: header.Ref(), time: header.Time, count: header.Count, payments: header.Count, counted: header.Count == 0}
 }
 
 // A block keeps what clients are told of a header.
@@ -136,7 +139,7 @@ func (t *timeline) extend(header *chain.Header, added []*batch) {
 	for _, b := range added {
 		t.place(b, header)
 		next.time = b.time
-		next.payments += uint64(b.count)
+		next.payments += uint64(b.payments)
 		if b.gone {
 			t.lastUnread = header.Height
 		}
@@ -222,7 +225,7 @@ func (t *timeline) orphan(b *batch) {
 	b.height, b.hidden = 0, false
 	if b.count > 0 && !b.gone && t.orphans[b.ID] == nil {
 		t.orphans[b.ID] = b
-		t.orphanPayments += uint64(b.count)
+		t.orphanPayments += uint64(b.payments)
 	}
 }
 
@@ -230,7 +233,7 @@ func (t *timeline) orphan(b *batch) {
 func (t *timeline) adopt(b *batch) {
 	if t.orphans[b.ID] != nil {
 		delete(t.orphans, b.ID)
-		t.orphanPayments -= uint64(b.count)
+		t.orphanPayments -= uint64(b.payments)
 		t.discardsUnsaved = t.discardsUnsaved || b.discarded
 	}
 }
@@ -240,13 +243,13 @@ func (t *timeline) describe(height chain.Height) api.Block {
 	this, parent := t.block(height), t.block(height-1)
 	described := api.Block{
 		Fork: this.fork, Height: height, Hash: this.hash, Parent: parent.hash, Status: chain.StatusCommitted,
-		Batches: make([]chain.Hash, 0, this.tip.Seq-parent.tip.Seq), Payments: this.payments - parent.payments, Time: this.time,
+		Batches: make([]chain.Hash, 0, this.tip.Seq-parent.tip.Seq), Time: this.time,
 	}
 	if height <= t.final {
 		described.Status = chain.StatusFinal
 	}
 	for _, b := range t.added(height-1, height) {
-		described.Batches = append(described.Batches, b.ID)
+		described.Batches, described.Payments = append(described.Batches, b.ID), described.Payments+uint64(b.count)
 	}
 	return described
 }

@@ -84,7 +84,7 @@ func (m *Machine) Disk() DiskStatus { return m.status }
 func (m *Machine) budget() budget {
 	b := budget{
 		Disk: m.disk, mend: m.toMend, unmeasured: m.unmeasured,
-		snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused,
+		snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredEntries()) * chain.EntrySize, wasPaused: m.status.Paused,
 	}
 	if m.cfg.Chain.Final().Height < m.offeredUntil {
 		b.offered = m.offered
@@ -190,8 +190,8 @@ func (m *Machine) Offered(bytes int64) {
 	m.offered, m.offeredUntil = max(m.offered, bytes), m.cfg.Chain.Final().Height+1
 }
 
-// UnanchoredPayments is what a reset would roll back now.
-func (m *Machine) UnanchoredPayments() uint64 {
+// UnanchoredEntries is what a reset would roll back now.
+func (m *Machine) UnanchoredEntries() uint64 {
 	checkpoint := m.cfg.Anchor.Checkpoint().Height
 	if at, ok := m.cfg.Chain.Block(checkpoint); ok && checkpoint <= m.cfg.Chain.Published().Height {
 		published, _ := m.cfg.Chain.Block(m.cfg.Chain.Published().Height)

@@ -95,7 +95,7 @@ func (r *Reporter) Status() Status {
 	if !r.Tree.InMesh() {
 		s.StakeByFork = map[chain.Fork]chain.Stake{r.Fork(): min(r.Tree.Vouching(), set.Voting())}
 	}
-	s.UnanchoredPayments, s.Disk = r.Upkeep.UnanchoredPayments(), r.Upkeep.Disk()
+	s.UnanchoredEntries, s.Disk = r.Upkeep.UnanchoredEntries(), r.Upkeep.Disk()
 	fullness := float64(r.Chain.Batch(r.Chain.Head().Tip.ID).Header.Count) / float64(r.Pool.Rules().MaxBatch)
 	s.Payments = PaymentsStatus{r.Spread.Runs.Stats(), r.Spread.Tray.Len(), fullness}
 	if r.Carrying() {
@@ -129,7 +129,7 @@ func (r *Reporter) hasLeft() bool {
 
 func (r *Reporter) counters() Counters {
 	return Counters{
-		Blocks: r.Publish.Blocks, Payments: r.Publish.Payments, Resets: r.Forks.Resets, CutOffs: r.Ready.CutOffs,
+		Blocks: r.Publish.Blocks, Entries: r.Publish.Payments, Resets: r.Forks.Resets, CutOffs: r.Ready.CutOffs,
 		ExtraRounds: r.Vote.ExtraRounds, MissedBlocks: r.Vote.MissedBlocks, Equivocations: r.Vote.Equivocations,
 		Votes: r.Vote.Votes, NilVotes: r.Vote.NilVotes, Turns: r.Vote.Turns, LostTurns: r.Vote.LostTurns,
 		BatchesPulled: r.Fetch.Pulled, RunsPulled: r.RunsPulled(), Proofs: r.Prove.Accepted, ProofsFailed: r.Prove.Failed,

@@ -70,9 +70,9 @@ type Status struct {
 	Anchored      uint64 `json:"anchored"`
 	// Deadline is the nearest one that can still cause a reset, or 0.
 	Deadline chain.Time `json:"deadline"`
-	// UnanchoredPayments is what a reset would roll back now.
-	UnanchoredPayments uint64            `json:"unanchored_payments"`
-	Disk               upkeep.DiskStatus `json:"disk"`
+	// UnanchoredEntries is what a reset would roll back now.
+	UnanchoredEntries uint64            `json:"-"`
+	Disk              upkeep.DiskStatus `json:"disk"`
 
 	Payments PaymentsStatus `json:"-"`
 	Carry    *CarryStatus   `json:"carry,omitempty"`
@@ -99,7 +99,9 @@ type CarryStatus struct {
 
 // Counters count events since the node started.
 type Counters struct {
-	Blocks   uint64 `json:"blocks"`
+	Blocks uint64 `json:"blocks"`
+	// A replica sees only Entries. The node fills in the Payments that they make.
+	Entries  uint64 `json:"-"`
 	Payments uint64 `json:"payments"`
 	// ExtraRounds are rounds beyond the first, and MissedBlocks commits that this validator did not precommit.
 	ExtraRounds   uint64 `json:"extra_rounds"`
