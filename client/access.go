@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/wording"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
@@ -26,7 +27,7 @@ func (a Access) authority() tx.Authority {
 	return tx.Authority{Account: a.Account, Grant: GrantKey(a.Account, a.Grant)}
 }
 
-const keyPrefix, passkeyPrefix = "key:", "passkey:"
+const keyPrefix, passkeyPrefix = wording.KeyPrefix, wording.PasskeyPrefix
 
 // GrantKey returns the key by which the ledger knows an account's grant. It also takes a name from GrantName.
 func GrantKey(account chain.Key, name string) chain.OrderKey {
@@ -44,17 +45,10 @@ func KeyIn(name string) (key chain.OrderKey, isKey bool) {
 }
 
 // GrantName returns a name for a grant or an open order of which only the key is known, since the ledger keeps no names.
-func GrantName(key chain.OrderKey) string {
-	return fmt.Sprintf(keyPrefix+"%d-%d", key.Series, key.Number)
-}
+func GrantName(key chain.OrderKey) string { return wording.GrantName(key) }
 
 // FormatKeyholder writes an Ed25519 key as its address, and a passkey as "passkey:" and its compressed point.
-func FormatKeyholder(k tx.Keyholder) string {
-	if k.Scheme == tx.Ed25519 {
-		return keys.FormatAddress(k.Key)
-	}
-	return fmt.Sprintf("%s%02x%s", passkeyPrefix, uint8(k.Scheme), k.Key)
-}
+func FormatKeyholder(k tx.Keyholder) string { return wording.Keyholder(k) }
 
 // ParseKeyholder reads that. An address must have its checksum.
 func ParseKeyholder(text string) (k tx.Keyholder, err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/boombuler/barcode/qr"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/wording"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
@@ -204,7 +205,7 @@ func (r *Request) Words() string {
 	text := fmt.Sprintf("The request %q asks for:\n", r.ID)
 	order, _ := r.Order() // one that is unsound can't be paid
 	for _, t := range order.Transfers {
-		text += "  " + transferWords(t) + "\n"
+		text += "  " + wording.Transfer(t) + "\n"
 	}
 	return text
 }

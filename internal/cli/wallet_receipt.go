@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/payments/wording"
 	"harbor.example/kestrel/tx"
 )
 
@@ -14,6 +15,8 @@ import (
 func (f *walletFlags) reportOutcome(o shownOutcome) error {
 	if err := f.printOutcome(o); err != nil || o.Paid {
 		return err
+	} else if o.tookEffect {
+		return errors.New("it is no payment")
 	}
 	return errors.New("the payment did not pay")
 }
@@ -54,7 +57,9 @@ type shownOutcome struct {
 	ID     chain.Hash   `json:"id,omitzero"`
 	Status chain.Status `json:"status"`
 	Reason chain.Reason `json:"reason,omitempty"`
-	Paid   bool         `json:"paid"`
+	// Paid is false for what pays nobody, such as a cancel or a hold, which Kind and Does then tell of.
+	Paid bool `json:"paid"`
+	wording.Deed
 	// CanChange is false only for final and dropped.
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
@@ -69,6 +74,9 @@ type shownOutcome struct {
 	Earlier bool   `json:"earlier,omitempty"`
 	// WaitsForNonce is a node's word.
 	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
+
+	// tookEffect says that it pays nobody, and is in a block.
+	tookEffect bool
 }
 
 type shownBlock struct {
@@ -86,8 +94,17 @@ func show(o client.Outcome) shownOutcome {
 	switch t, p := o.Transaction, o.Payment; {
 	case t != nil:
 		shown.Payment, shown.Payer, shown.Transfers = nil, new(t.Payer()), t.Transfers()
-	case p != nil && p.Kind() != chain.KindSpare:
-		shown.Payer, shown.Transfers = &p.From, []tx.Transfer{transferOf(p)}
+		shown.Deed = wording.OfTransaction(t)
+	case p != nil:
+		if shown.Deed = wording.OfEntry(p); p.Kind() != chain.KindSpare {
+			shown.Payer = &p.From
+		}
+		if !shown.PaysNobody {
+			shown.Transfers = []tx.Transfer{transferOf(p)}
+		}
+	}
+	if shown.PaysNobody { // a plain cancel works even if it can't pay its fee
+		shown.Paid, shown.tookEffect = false, shown.Paid || r.Status == chain.StatusFailed || r.Reason == chain.ReasonInsufficientFunds
 	}
 	if o.Block != nil {
 		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
@@ -113,6 +130,12 @@ var statusWords = map[chain.Status]struct{ label, meaning string }{
 	chain.StatusDropped:   {"DROPPED", "Did not pay, and never can."},
 }
 
+// effectWords take their place for what pays nobody, by whether it can change.
+var effectWords = map[bool]struct{ label, meaning string }{
+	true:  {"committed (reversible)", "No payment. It is in effect, but not anchored: a reset could still undo it."},
+	false: {"FINAL", "No payment. It is in effect and anchored, and nothing can undo it."},
+}
+
 // errUnwritten says that not even a payment's status reached the reader.
 var errUnwritten = errors.New("the outcome could not be printed")
 
@@ -127,12 +150,21 @@ func (f *walletFlags) printOutcome(o shownOutcome) error {
 	if f.JSON {
 		return unwritten(printJSON(o))
 	}
-	words := statusWords[o.Status]
-	if _, err := fmt.Printf("%s\n%s\n", words.label, words.meaning); err != nil {
+	said := statusWords[o.Status]
+	if o.tookEffect {
+		said = effectWords[o.CanChange]
+	}
+	if _, err := fmt.Printf("%s\n%s\n", said.label, said.meaning); err != nil {
 		return unwritten(err)
 	}
 	rows := newTable()
-	if o.Reason != "" {
+	if o.Kind != "" {
+		rows.add("  kind", o.Kind)
+	}
+	for _, line := range o.Does[min(len(o.Transfers), len(o.Does)):] { // the transfers have rows of their own
+		rows.add("  does", line)
+	}
+	if o.Reason != "" && !o.tookEffect {
 		rows.add("  reason", o.Reason)
 	}
 	if o.WaitsForNonce != nil {
@@ -151,6 +183,9 @@ func (f *walletFlags) printOutcome(o shownOutcome) error {
 	}
 	if o.Fee > 0 {
 		rows.add("  fee", number(o.Fee))
+	}
+	if o.Sponsor != nil {
+		rows.add("  fee paid by", o.Sponsor)
 	}
 	if o.Order != "" {
 		rows.add("  order", o.Order)

@@ -19,7 +19,7 @@ const module = "harbor.example/kestrel/"
 // its path starts with, and imports only its own layer and those before it.
 var layers = []string{
 	"internal/base/cores", "internal/base/manyhash", "chain", "keys", "tx", "api", "internal/base", "internal/genesis", "internal/keyfile",
-	"internal/anchor", "internal/anchor/remote", "internal/payments/receiptproof", "client", "internal/migrate", "internal/export",
+	"internal/anchor", "internal/anchor/remote", "internal/payments/receiptproof", "internal/payments/wording", "client", "internal/migrate", "internal/export",
 	"internal/anchor/group", "internal/anchor/authority", "internal/anchor/attendance", "internal/anchor/service", "internal/anchor/server", "internal/payments", "internal/peer",
 	"internal/replica", "internal/signerlink", "internal/backfill", "internal/node", "internal/launch", "scenarios", "internal/lab", "internal/cli",
 	"internal/payments/ledger/ledgertest", "internal/lab/devnet/devnettest", "cmd", "examples", "bench", "deploy", "internal/layout",

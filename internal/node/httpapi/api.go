@@ -205,7 +205,10 @@ func (s *server) handler() *http.ServeMux {
 	for _, route := range append(s.routes(),
 		route{http.MethodGet, "/{$}", s.reports, true, page}, route{http.MethodGet, "/ui/{file}", s.reports, true, page},
 		// The page can say that a node's rules may be old, which a program would not notice.
-		route{http.MethodGet, "/ui/rules", s.reports, s.History != nil, s.console.getRules}) {
+		route{http.MethodGet, "/ui/rules", s.reports, s.History != nil, s.console.getRules},
+		route{http.MethodGet, "/ui/blocks/{height}", s.reports, false, s.reader.getCountedBlock},
+		route{http.MethodGet, "/ui/transactions/{id}", s.reports, false, s.prover.getDeed},
+		route{http.MethodGet, "/ui/reserved/{address}", s.reports, false, s.prover.getReserved}) {
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -49,10 +49,10 @@ func (rd *reader) getStatus(c *call) error {
 }
 
 func (rd *reader) getBlock(c *call) error {
-	return rd.whenSteady(c, func() error { return rd.sendBlock(c) })
+	return rd.whenSteady(c, func() error { return rd.sendBlock(c, func(block api.Block) any { return block }) })
 }
 
-func (rd *reader) sendBlock(c *call) error {
+func (rd *reader) sendBlock(c *call, answer func(api.Block) any) error {
 	height, err := rd.heightNamed(c)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (rd *reader) sendBlock(c *call) error {
 			now := rd.summary()
 			err = fmt.Errorf("block %d: %w (it has heights %d to %d)", height, err, now.FirstHeight, now.Height)
 		}
-		return block, err
+		return answer(block), err
 	})
 }
 

@@ -13,7 +13,10 @@ import (
 const eventsType = "text/event-stream"
 
 // operatorPaths are not for other sites' pages, which could otherwise look into a private network.
-var operatorPaths = []string{"/v1/overview", "/v1/evidence", "/healthz", "/readyz", "/metrics", "/{$}", "/ui/{file}", "/ui/rules"}
+var operatorPaths = []string{
+	"/v1/overview", "/v1/evidence", "/healthz", "/readyz", "/metrics",
+	"/{$}", "/ui/{file}", "/ui/rules", "/ui/blocks/{height}", "/ui/transactions/{id}", "/ui/reserved/{address}",
+}
 
 // allowBrowsers lets any page make a public call, and reports whether the request was a preflight that is now
 // answered. That is safe because a browser lets no other site use a credential that it has saved, where all origins are allowed.

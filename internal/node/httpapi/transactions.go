@@ -14,7 +14,6 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/receiptproof"
-	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/tx"
 )
 
@@ -126,11 +125,7 @@ func (pr *prover) getTransactionProof(c *call) error {
 
 // withBytes adds a transaction's bytes to the proof of its lead.
 func (pr *prover) withBytes(id chain.Hash, p *receiptproof.Proof) (*receiptproof.Transaction, error) {
-	bytes, err := pr.Store.Transaction(p.Batches[0].ID(), int(p.Inclusion.Index))
-	bytes, err = archive.OrArchived(pr.past.Past, bytes, err, func() ([]byte, error) { return pr.past.Past.Transaction(id) })
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, history.ErrBusy // its batch has just been pruned
-	}
+	bytes, err := pr.transactionBytes(id, p.Batches[0].ID(), p.Inclusion.Index)
 	return &receiptproof.Transaction{Proof: *p, Bytes: bytes}, err
 }
 

@@ -8,7 +8,9 @@ import (
 	"net/http"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/wording"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 //go:embed assets
@@ -27,6 +29,7 @@ func Handler() http.Handler {
 	// A page that is not served by HTTPS can't hash, so the node does.
 	mux.HandleFunc("/ui/address", aboutAddress(keys.FormatAddress))
 	mux.HandleFunc("/ui/exit", aboutAddress(chain.Key.IsExit))
+	mux.HandleFunc("/ui/reference", aboutAddress(func(whole chain.Key) string { return wording.Reference(tx.Reference(whole)) }))
 	mux.HandleFunc("/ui/source", func(w http.ResponseWriter, r *http.Request) { send(w, chain.SourceOf(r.URL.Query().Get("id"))) })
 	mux.Handle("/ui/{file}", http.StripPrefix("/ui", http.FileServerFS(files)))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -171,6 +171,8 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#carry-note", "Fork 1 is taking fresh ones")
 	net.Process(2).Kill()
 	net.Process(3).Kill()
+	page.see("#deadline-note", "may reset the chain at any time")
+	page.see("#countdown", "Unknown")
 	net.Register()
 	page.see("#countdown", `^\d\.\d s$`)
 	net.Process(devnet.Anchor).Kill()

@@ -91,7 +91,7 @@ func TestThePageCallsThingsWhatTheyAre(t *testing.T) {
 		answer, err := http.Post(net.URLs[0]+"/v1/transactions", "", strings.NewReader(fmt.Sprintf(`{"transaction": "%x"}`, signed.Bytes())))
 		must.Pass(t, err)
 		must.Pass(t, answer.Body.Close())
-		page.finds(signed.ID().String(), "^FINAL Transaction. In effect.*From"+keys.FormatAddress(sender.Public())+`Fee\d`)
+		page.finds(signed.ID().String(), "^FINAL 2 payments together. Paid.*From"+keys.FormatAddress(sender.Public())+`Does.*Fee\d`)
 		page.click("#found a", "of fork 0")
 		page.see("#found table", fmt.Sprintf("^(?!.*(undefined|deposit|0{12})).*Transaction.*Fee and holds.*from %.12s…to %.12s…95", sender.Public(), shop))
 		page.shoot("transaction")

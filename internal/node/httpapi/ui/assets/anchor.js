@@ -14,7 +14,7 @@ function spare(members) {
 function describe({ members, leader }) {
   if (!leader) return "It has no leader, so nothing becomes final.";
   if (members.length === 1) return "It has one member, so nothing becomes final while that is down.";
-  return `${voting(members)} of ${count(members.length, "member")} voting, led by ${leader}. ${spare(members)} more can fail.`;
+  return `${voting(members)} of ${count(members.length, "member")} voting, led by ${leader}. ${count(spare(members), "more member")} can fail.`;
 }
 
 export async function refreshAnchor() {

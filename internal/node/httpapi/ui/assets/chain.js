@@ -77,7 +77,7 @@ async function learn(fork, height) {
   if (payments.has(key)) return;
   payments.set(key, 0);
   if (payments.size > keptBlocks) payments.delete(payments.keys().next().value);
-  const found = await get(`v1/blocks/${height}`).catch(() => null);
-  if (found?.fork === fork) payments.set(key, found.payments);
+  const found = await get(`ui/blocks/${height}?batches=1`).catch(() => null);
+  if (found?.fork === fork) payments.set(key, found.counted ?? 0);
   else payments.delete(key);
 }

@@ -29,6 +29,9 @@ export const names = {
   replay: "The start of a batch that brings revoked payments back",
 };
 
+// nameOf takes a transaction's name from its deed, which is the node's account of what it does.
+export const nameOf = (kind, deed) => (deed ? deed.kind?.replace(/^./, (first) => first.toUpperCase()) ?? names.payment : names[kind]);
+
 // A transaction's lead and its postings have their account in place of a signature.
 export const senderOf = (kind, { from, signature }) => ({ transaction: signature.slice(64), posting: signature.slice(0, 64) })[kind] ?? from;
 
@@ -49,8 +52,8 @@ export const tookEffect = (kind, { height }) => !hasPayee(kind) && Boolean(heigh
 
 export const statusOf = (kind, receipt) => (tookEffect(kind, receipt) && { dropped: "final", failed: "committed" }[receipt.status]) || receipt.status;
 
-export function meaningOf(kind, { status, height }) {
-  if (hasPayee(kind) || ["pending", "reverted"].includes(status)) return ofPayments[status];
+export function meaningOf(pays, { status, height }) {
+  if (pays || ["pending", "reverted"].includes(status)) return ofPayments[status];
   if (!height) return "Did not take effect, and never can.";
   return ["final", "dropped"].includes(status) ? "In effect, and anchored. Nothing can undo it." : "In effect, but not anchored: a reset can still undo it.";
 }

@@ -27,7 +27,7 @@ async function find({ typed, from }) {
   }
   const deposit = await depositNamed(typed);
   if (/^\d{1,19}$/.test(text)) {
-    const block = await (deposit ? orNull : get)(`v1/blocks/${text}`);
+    const block = await (deposit ? orNull : get)(`ui/blocks/${text}`);
     const choice = deposit ? [element("p", "", "This is a block's height, and also ", link(deposit.receipt.id, "the ID of a deposit"), ".")] : [];
     if (block) return [...choice, ...(await showBlock(block, Number(from) || 0))];
   }
@@ -41,7 +41,7 @@ async function findHash(hash, typed, from) {
   if (payment) return showPayment(payment);
   const account = await showAccount(hash, from);
   if (account) return account;
-  const block = await orNull(`v1/blocks/${hash}`);
+  const block = await orNull(`ui/blocks/${hash}`);
   if (block) return showBlock(block, 0);
   const deposit = await depositNamed(typed);
   if (deposit) return showPayment(deposit);

@@ -15,6 +15,7 @@ let resets = [];
 let concerns = null;
 // The nearest deadline, moved from the node's clock to the browser's.
 let deadline = null;
+let mayRescue = false;
 
 const notice = (tone, text) => element("p", `notice ${tone}`, text);
 
@@ -39,8 +40,11 @@ async function refreshConcerns() {
 function drawDeadline(o) {
   deadline = o.deadline ? performance.now() + o.deadline - o.now : null;
   const open = o.registrations - o.anchored;
-  const overdue = o.deadline && o.deadline <= o.now ? ". The deadline passes only when the anchor ends the epoch." : "";
-  fill("deadline-note", open ? `${count(open, "registration")} to anchor${overdue}` : "Every registration is anchored.");
+  // With no quorum the anchor may reset the chain at a time of its own, which no node knows.
+  mayRescue = o.warnings.some(({ code }) => code === "no_quorum");
+  const overdue = o.deadline && o.deadline <= o.now ? " The deadline passes only when the anchor ends the epoch." : "";
+  fill("deadline-note", open ? `${count(open, "registration")} to anchor.${overdue}` : "Every registration is anchored.",
+    mayRescue ? " While no quorum votes, the anchor may reset the chain at any time to rescue it." : "");
   fill("deadline-facts", ...facts([
     [`Epoch ${o.epoch} ends`, o.epoch_ends > o.now ? `in ${duration(o.epoch_ends - o.now)}` : `${duration(o.now - o.epoch_ends)} late`],
     ["Unanchored blocks", number(Math.max(0, o.height - o.checkpoint.height))],
@@ -52,7 +56,7 @@ function drawDeadline(o) {
 function drawCountdown() {
   if (document.body.classList.contains("offline")) return fill("countdown", "Unknown");
   const left = deadline - performance.now();
-  fill("countdown", deadline === null ? "None" : left > 0 ? duration(left) : "Due");
+  fill("countdown", deadline === null ? (mayRescue ? "Unknown" : "None") : left > 0 ? duration(left) : "Due");
   byID("countdown").className = `big ${deadline === null ? "" : left > 0 ? "committed-ink" : "discarded-ink"}`;
 }
 

@@ -22,7 +22,7 @@ export async function refreshValidators() {
   const spare = set.voting_stake - set.quorum;
   const unseen = missing.filter((v) => v.out_of_sight).reduce((sum, v) => sum + v.stake, 0);
   fill("voting", `${voters.length - missing.length} of ${count(voters.length, "validator")} voting, with a stake of ` +
-    `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`) +
+    `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs a stake of ${number(-spare)} more.` : `A stake of ${number(spare)} more can fail.`) +
     (suspended.length ? ` Suspended: ${count(suspended.length, "validator")}. A quarter of their stake counts in that total.` : "") +
     (unseen ? ` That leaves out a hidden stake of ${number(unseen)}: ask a validator whether it votes too.` : ""));
   const rows = (all, cells) => all.map((v) => [...cells(v), uptime(set.uptimes?.[v.key])]);

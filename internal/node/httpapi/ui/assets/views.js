@@ -1,6 +1,6 @@
 // Shows a payment, an account or a block.
 import { byID, clock, count, element, facts, get, link, note, number, pointedAt, short, table } from "./common.js";
-import { hasPayee, kindOf, meaningOf, movesNothing, names, senderOf, statusOf, tookEffect } from "./kinds.js";
+import { hasPayee, kindOf, meaningOf, movesNothing, nameOf, names, senderOf, statusOf, tookEffect } from "./kinds.js";
 
 const pageRows = 20;
 
@@ -23,6 +23,10 @@ const reasons = {
   given_up: "This node has let it go, as for lack of room or for a rival or cancel. A copy may still pay. Send it again only if you still want that.",
 };
 
+// These have no nonce. A transfer follows its transaction, which a reset may bring back with new IDs for its entries.
+const revokedEntry = "A reset revoked it. Look at its transaction, which may have come back and made it again under another ID.";
+const whyReplaced = { transaction: "Another transaction has taken its order, or that order's ID.", transfer: revokedEntry, posting: revokedEntry };
+
 const settled = (status) => status === "final" || status === "dropped";
 const paid = (status) => status === "final" || status === "committed";
 const badge = (status) => element("span", `badge ${status}`, settled(status) ? status.toUpperCase() : status);
@@ -32,25 +36,35 @@ const pager = (...links) => element("p", "pager", ...links.filter(Boolean));
 
 // A transfer's reference may be too long for a number, which is then 0.
 const isLong = (whole = "") => /[^0]/.test(whole.slice(0, -16));
-const referenceOf = ({ reference }, whole) => (isLong(whole) ? code(whole) : reference);
+const referenceOf = async ({ reference }, whole) => (isLong(whole) ? get(`ui/reference?hex=${whole}`) : `${reference}`);
 
 // The node writes an address's checksum, since a page that is not served by HTTPS can't hash.
 const checksummed = (address) => get(`ui/address?hex=${address}`);
 
+const withLinks = (line) => line.split(/\b([0-9a-f]{64})\b/i).map((part, i) => (i % 2 ? link(part, code(part)) : part));
+
 export async function showPayment({ kind: given, payment, receipt, transaction, whole_reference: wholeReference, posting }) {
   const kind = await kindOf(given, payment);
   const [from, to, open] = await Promise.all([checksummed(senderOf(kind, payment)), checksummed(payment.to), settled(receipt.status) && receipt.reason !== "insufficient_funds" ? {} : get(`v1/payments/${receipt.id}`)]);
-  return [element("p", "", badge(statusOf(kind, receipt)), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
+  const deed = kind === "transaction" ? await get(`ui/transactions/${receipt.id}`) : undefined;
+  const [name, pays, reason] = [nameOf(kind, deed), deed ? !deed.pays_nobody : hasPayee(kind), open.failed_before ? "failed_before" : deed?.reason ?? receipt.reason];
+  const [sponsor, madeBy] = [deed?.sponsor && await checksummed(deed.sponsor), transaction ?? posting?.transaction];
+  const heading = `${name === names.payment ? "" : `${name}. `}${deed?.pays_nobody ? "It pays nobody. " : ""}${meaningOf(pays, receipt)}`;
+  return [element("p", "", badge(statusOf(kind, receipt)), ` ${heading}`), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
-    receipt.reason && !tookEffect(kind, receipt) && ["Reason", reasons[open.failed_before ? "failed_before" : receipt.reason] ?? receipt.reason],
+    receipt.reason && !tookEffect(kind, receipt) && ["Reason", (reason === "replaced" && whyReplaced[given]) || (reasons[reason] ?? reason)],
     [kind === "payment" ? "Payment" : "ID", code(receipt.id)],
     ["From", link(from, code(from))],
+    deed && ["Does", element("div", "", ...deed.does.map((line) => element("p", "", ...withLinks(line))))],
     hasPayee(kind) && ["To", link(to, code(to))],
     !movesNothing(kind) && ["Amount", number(payment.amount)],
     paid(receipt.status) && given !== "transfer" && ["Fee", number(posting?.fee ?? receipt.fee ?? 0)],
+    sponsor && ["Fee's payer", link(sponsor, "The sponsor ", code(sponsor))],
+    posting?.held > 0 && ["Put on hold", number(posting.held)],
+    posting?.freed > 0 && ["Taken off hold", number(posting.freed)],
     !paid(receipt.status) && tookEffect(kind, receipt) && !["change", "replay"].includes(kind) && ["Fee", "None, since the payer's balance did not cover it"],
-    hasPayee(kind) && ["Reference", referenceOf(payment, wholeReference)],
-    transaction && ["Transaction", link(transaction, code(transaction))],
+    hasPayee(kind) && ["Reference", await referenceOf(payment, wholeReference)],
+    madeBy && ["Transaction", link(madeBy, code(madeBy))],
     receipt.time && ["Time", clock(receipt.time)],
     receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
   )];
@@ -90,8 +104,9 @@ function effectOn(address, kind, { from, to, amount }, { status, fee }) {
 
 // showAccount returns null for an address that has never been used.
 export async function showAccount(address, cursor) {
-  const [account, page, written, { postings }] = await Promise.all([
+  const [account, page, written, { postings }, reserved] = await Promise.all([
     get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address), get(`v1/accounts/${address}/postings?order=newest&limit=1`),
+    get(`ui/reserved/${address}`),
   ]);
   if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
   const rows = await Promise.all(page.rows.map(async ({ kind: given, payment, receipt, whole_reference: whole }) => {
@@ -101,7 +116,7 @@ export async function showAccount(address, cursor) {
       badge(statusOf(kind, receipt)),
       effectOn(address, kind, payment, receipt),
       hasPayee(kind) ? short(received ? payment.from : payment.to, word) : names[kind],
-      hasPayee(kind) ? `ref ${isLong(whole) ? `${whole.slice(0, 12)}…` : payment.reference}` : "",
+      hasPayee(kind) ? `ref ${(await referenceOf(payment, whole)).replace(/^([0-9a-f]{12})[0-9a-f]{52}$/, "$1…")}` : "",
       receipt.time ? clock(receipt.time) : "",
       short(receipt.id),
     ];
@@ -109,7 +124,8 @@ export async function showAccount(address, cursor) {
   const next = ({ nonce }) => (Number(nonce) >= 2 ** 52 ? "pays by orders" : `next nonce ${nonce}`);
   const balance = (status) => [`${status === "final" ? "Final" : "Committed"} balance`, `${number(account[status].balance)}, ${next(account[status])}`];
   return [
-    list(["Account", code(written)], balance("final"), balance("committed")),
+    list(["Account", code(written)], balance("final"), balance("committed"),
+      reserved !== "0" && ["On hold", reserved ? `${number(reserved)}, besides the final balance` : "More holds than this page can add up"]),
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note(whyNoRows(page, cursor)),
     ...(postings.length ? [note("Transactions' fees and holds have moved this balance too, and are not in these rows.")] : []),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
@@ -139,10 +155,13 @@ async function blockRow(p) {
   return [short(senderOf(kind, p), "from "), to, movesNothing(kind) ? "" : number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)];
 }
 
+// A transaction has several entries. A node has not counted the payments of an old block.
+const sizeOf = ({ counted, payments: entries }) => (counted === undefined ? `${number(entries)} ${entries === 1 ? "entry" : "entries"}` : count(counted, "payment"));
+
 export async function showBlock(block, from) {
   const rows = await Promise.all((await paymentsOf(block, from)).map(blockRow));
   return [
-    element("p", "", badge(block.status), ` Block ${block.height} of fork ${block.fork}, with ${count(block.payments, "payment")}`),
+    element("p", "", badge(block.status), ` Block ${block.height} of fork ${block.fork}, with ${sizeOf(block)}`),
     list(["Hash", code(block.hash)], ["Time", clock(block.time)], block.height > 1 && ["Parent", link(block.height - 1, code(block.parent))]),
     ...(rows.length ? [table(["From", "To", "Amount", "ID"], rows)] : []),
     pager(from > 0 && link(`${block.height}&from=${Math.max(0, from - pageRows)}`, "Earlier"),
