@@ -24,22 +24,6 @@ func countPayments(stored *chain.Batch) (payments uint32) {
 	return payments
 }
 
-// countRevocable counts the stored index's batches that a reset may roll back or has. The index keeps only their numbers of entries.
-func (w *Writer) countRevocable() {
-	for _, run := range w.index.runs {
-		for _, b := range run {
-			if w.line.orphans[b.ID] != b || (b.Seq <= w.countsAfter && !b.discarded) {
-				continue
-			}
-			if stored, err := w.store.Batch(b.ID); err == nil { // the store mends a damaged one, and a figure is no reason to stop
-				w.line.orphanPayments -= uint64(b.payments)
-				b.payments, b.counted = countPayments(stored), true
-				w.line.orphanPayments += uint64(b.payments)
-			}
-		}
-	}
-}
-
 // PaymentsAbove counts the payments in the announced blocks above a height.
 func (h *History) PaymentsAbove(height chain.Height) uint64 {
 	h.mu.RLock()
@@ -47,7 +31,7 @@ func (h *History) PaymentsAbove(height chain.Height) uint64 {
 	return h.line.head().payments - h.line.block(min(max(height, h.line.base), h.line.height())).payments
 }
 
-// PaymentsOf counts a block's payments. It can't for one that is archived, or was anchored before the node started.
+// PaymentsOf counts a block's payments. It can't for one that is archived, or that an earlier release indexed.
 func (h *History) PaymentsOf(block *api.Block) (payments uint64, known bool) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()

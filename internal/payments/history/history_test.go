@@ -136,6 +136,18 @@ func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
 	return c, ids
 }
 
+func TestVersion3StillOpensWithNoIndexing(t *testing.T) {
+	c, ids := goldenChain(t)
+	c.IndexDir = load(string(must.Get(os.ReadFile("testdata/index-v3.txt"))))
+	if store := restartCounting(c); store.read != 0 {
+		t.Errorf("%d batches were indexed again", store.read)
+	}
+	wantAll(t, c.History, ids, chain.StatusCommitted)
+	if got := c.History.PaymentsAbove(0); got != uint64(len(ids)) {
+		t.Errorf("it counts %d payments of %d", got, len(ids))
+	}
+}
+
 func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
 	resets, evidence := c.History.Incidents.Resets(), c.History.Incidents.Evidence()

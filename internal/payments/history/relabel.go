@@ -39,7 +39,7 @@ func (x *index) rewrite(i int, before uint32, store Store) (*runFile, error) {
 			if err != nil {
 				return nil, err
 			}
-			slots = fresh.sort(stored, stored.IDs(x.chainID))
+			slots, b.payments, b.counted = fresh.sort(stored, stored.IDs(x.chainID)), countPayments(stored), true
 		}
 		fresh.add(b, slots)
 	}

@@ -41,7 +41,8 @@ func TestARevertedPaymentIsShownAsOneThatMayStillPay(t *testing.T) {
 	payment, account := "/v1/payments/"+row.Receipt.ID.String(), "/v1/accounts/"+row.Payment.To.String()
 	page := openAfterMissedResets(t, map[string]any{
 		payment: row.Receipt, payment + "/details": row, account: api.Account{}, account + "/postings": api.Postings{Postings: []api.AccountPosting{}},
-		account + "/payments": api.AccountHistory{Payments: []api.AccountPayment{}, Reverted: []api.AccountPayment{row}},
+		"/ui/reserved/" + row.Payment.To.String(): "0",
+		account + "/payments":                     api.AccountHistory{Payments: []api.AccountPayment{}, Reverted: []api.AccountPayment{row}},
 	})
 	page.lookUp(row.Receipt.ID.String())
 	page.see("#found .reverted", "reverted")
