@@ -10,6 +10,20 @@ export const messageOf = (error: unknown) =>
   );
 export const amountText = (amount: bigint) => amount.toLocaleString("en");
 
+const gists = new WeakMap<Element, string>();
+
+/** Makes a row anew only when its gist changes, or it would lose the focus and the selection. */
+export function showRows(list: HTMLElement, rows: { gist: string; make: () => Element }[]): void {
+  const shown = new Map([...list.children].map((row) => [gists.get(row), row]));
+  const wanted = new Set(rows.map(({ gist }) => gist));
+  for (const [gist = "", row] of shown) if (!wanted.has(gist)) row.remove();
+  for (const [i, { gist, make }] of rows.entries()) {
+    const row = shown.get(gist) ?? make();
+    gists.set(row, gist);
+    if (list.children[i] !== row) list.insertBefore(row, list.children[i] ?? null);
+  }
+}
+
 /** Reads a whole number as people type it. Groups must be of three, so that 2,50 is never taken for 250. */
 export function parseWhole(text: string): bigint {
   if (!/^(\d+|[1-9]\d{0,2}([, _]\d{3})+)$/.test(text.trim())) throw new Error("want a whole number, such as 2500 or 2,500");

@@ -12,7 +12,7 @@ import {
   type ProvenPosting,
   transferIn,
 } from "../src/index.js";
-import { amountText, element } from "./forms.js";
+import { amountText, element, showRows } from "./forms.js";
 
 const perPage = 10;
 const patienceMs = 10_000;
@@ -42,14 +42,19 @@ export class History {
     const fees = await this.client.feesOf(plain, { signal });
     const all = [
       ...rows.map((row) => ({ place: row.place, text: this.#describe(row, fees[plain.indexOf(row)]) })),
-      ...postings.rows.map((posting) => ({ place: posting.place, text: describePosting(posting) })),
+      ...postings.rows.map((posting) => ({ place: posting.place, text: describePosting(posting, rows) })),
     ].sort(({ place: a }, { place: b }) => (a && b ? Number(b.seq - a.seq || b.index - a.index) : 0));
     const more = payments.more || postings.more || all.length > this.#limit;
-    const lines = all
-      .slice(0, this.#limit)
-      .map(({ place, text }) => `${new Date(Number(place?.time)).toLocaleString()}: ${text}`);
-    element("payments").replaceChildren(
-      ...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })),
+    const lines = all.slice(0, this.#limit).filter(({ text }) => text);
+    showRows(
+      element("payments"),
+      lines.map(({ place, text }) => {
+        const textContent = `${new Date(Number(place?.time)).toLocaleString()}: ${text}`;
+        return {
+          gist: `${place?.seq} ${place?.index} ${text}`,
+          make: () => Object.assign(document.createElement("li"), { textContent }),
+        };
+      }),
     );
     element("payments").dataset.empty = more || fromHeight > 1n ? "None of late." : "None yet.";
     element("more").hidden = !more;
@@ -74,11 +79,18 @@ export class History {
   }
 }
 
-function describePosting({ fee, held, freed }: ProvenPosting): string {
-  const reserve = held
-    ? `, and reserved ${amountText(held)}`
-    : freed
-      ? `, and took ${amountText(freed)} from what it had reserved`
-      : "";
-  return `paid a fee of ${amountText(fee)}${reserve}`;
+/** A posting comes just before its transaction's transfers, or before a sponsor's posting and then those. */
+function describePosting({ transaction, account, fee, held, freed, place }: ProvenPosting, rows: Proven[]): string {
+  const transfers = rows.filter(({ payment }) => payment.from === account && transferIn(payment)?.transaction === transaction);
+  const sent = transfers.reduce((sum, { payment }) => sum + payment.amount, 0n);
+  const isSponsored = sent > 0n && !transfers.some((row) => row.place?.index === place.index + 1n);
+  const spent = sent === 0n ? 0n : freed < sent + fee ? freed : sent + fee;
+  return [
+    isSponsored ? "had a sponsor pay the fee" : fee && `paid a fee of ${amountText(fee)}`,
+    held && `put ${amountText(held)} on hold`,
+    spent && `spent ${amountText(spent)} from a hold in all`,
+    freed - spent && `got ${amountText(freed - spent)} back from a hold`,
+  ]
+    .filter(Boolean)
+    .join(", and ");
 }

@@ -1,6 +1,6 @@
 // The orders that were entered in this browser. The ledger keeps them from paying twice, and this only lets the page show and finish them.
 
-import { browserStore, toJSON } from "../src/index.js";
+import { browserStore, orderOfRequest, parseRequest, toJSON } from "../src/index.js";
 import { amountText } from "./forms.js";
 
 export interface Entry {
@@ -10,8 +10,12 @@ export interface Entry {
   reference: bigint;
   /** A payment request's, which has its terms. The fields above then only sum them up. */
   link?: string;
-  /** A refused order's name was used before, as its remark says. */
-  state: "unsent" | "sent" | "committed" | "paid" | "cancelled" | "refused";
+  /** A refused order's name was used before, and no wallet can sign an invalid one. Their remarks say why. */
+  state: "unsent" | "sent" | "committed" | "paid" | "cancelled" | "refused" | "invalid" | "expired";
+  /** Says that it had paid before this browser sent anything. */
+  earlier?: boolean;
+  /** The latest transactions that this browser has signed for it, or to cancel it. */
+  signed?: string[];
   /** When its user last asked for it to be paid. */
   askedAt: number;
   cancelAsked?: boolean;
@@ -23,13 +27,17 @@ export interface Entry {
 }
 
 export const closedKept = 50;
-export const isClosed = ({ state }: Entry) => state === "paid" || state === "cancelled" || state === "refused";
+export const isClosed = ({ state }: Entry) => state !== "unsent" && state !== "sent" && state !== "committed";
+/** Such an order has left its name unused. */
+const isVoid = ({ state }: Entry) => state === "invalid" || state === "expired";
 
 export const equalIsOpen = "An equal order is still open below. Let it end or cancel it, or give both a reference of their own.";
 
 /** Two may be one debt if they differ only in that one has no reference. */
 const alike = (a: Entry, b: Entry) =>
   a.to === b.to && a.amount === b.amount && (a.reference === b.reference || !a.reference || !b.reference);
+
+const termsOf = ({ link }: Entry) => link && toJSON(orderOfRequest(parseRequest(link, { asRead: true })).transfers);
 
 const advice: Partial<Record<Entry["state"], string>> = {
   paid: "and it has paid. A second payment needs a new name.",
@@ -51,9 +59,15 @@ export class List {
   }
 
   async add(entry: Entry): Promise<void> {
-    await this.#update((entries) => {
+    await this.#update((all) => {
+      const entries = all.filter((other) => other.key !== entry.key || !isVoid(other));
       const known = entries.find(({ key }) => key === entry.key);
-      if (known && entry.link) throw new Error("This request is already listed below, and it pays only once.");
+      if (known && entry.link)
+        throw new Error(
+          termsOf(known) === termsOf(entry)
+            ? "This request is already listed below, and it pays only once."
+            : `A request with this ID and other terms is listed below, for ${amountText(known.amount)}. One ID pays only once, so ask its payee for a request with a new one.`,
+        );
       if (!entry.link && entries.some((other) => !isClosed(other) && alike(other, entry))) throw new Error(equalIsOpen);
       if (!known) return [...entries, entry];
       throw new Error(

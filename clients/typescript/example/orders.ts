@@ -5,6 +5,7 @@ import {
   Cancelled,
   type Client,
   Ended,
+  Expired,
   type Firmness,
   GaveUp,
   MustMigrate,
@@ -12,10 +13,14 @@ import {
   orderOfRequest,
   type PayOptions,
   parseRequest,
+  quoted,
+  type Row,
+  Unsettled,
   type Wallet,
 } from "../src/index.js";
-import { amountText, element, messageOf, part } from "./forms.js";
+import { amountText, element, messageOf, part, showRows } from "./forms.js";
 import { closedKept, type Entry, isClosed, List } from "./list.js";
+import { describeEqual, finalAmong } from "./search.js";
 import { type Action, isWanted, lacksAccount, remarksOn, signingMs, type View, viewOf } from "./views.js";
 
 /** How long a call goes on before the page says what is in its way. */
@@ -23,6 +28,7 @@ const patienceMs = 10_000;
 /** The buttons rest for this long after a click, since another may take that one's place before a second click. */
 const restMs = 1000;
 const forkEveryMs = 2000;
+const signedKept = 4;
 
 export class Orders {
   readonly #list: List;
@@ -30,8 +36,6 @@ export class Orders {
   readonly #calls = new Map<string, { cancels: boolean; stop: AbortController }>();
   readonly #problems = new Map<string, unknown>();
   readonly #nextTry = new Map<string, number>();
-  /** A row is made anew only when it changes, or it would lose the focus. */
-  #rows = new Map<string, HTMLElement>();
   #awaitsFunds = false;
   #resting = false;
   #fork = 0n;
@@ -53,6 +57,7 @@ export class Orders {
       void this.#work(entry, signingMs);
     });
     await this.refresh();
+    element("orders").firstElementChild?.scrollIntoView({ block: "center" }); // On a phone the list is below the screen.
   }
 
   /** Takes the nodes' latest word of the wallet's account. */
@@ -103,6 +108,13 @@ export class Orders {
           return this.#list.change(key, () => ({ state: "cancelled", id: undefined, time: undefined }));
         if (error instanceof Ended)
           return this.#list.change(key, () => ({ state: "refused", remark: messageOf(error), id: undefined }));
+        if ((error instanceof Unsettled ? error.cause : error) instanceof Expired)
+          return this.#list.change(key, () => ({ state: "expired", id: undefined }));
+        // The library refuses bad input before it signs, and will again. Not even a cancel could be signed.
+        if (error instanceof RangeError && entry.state === "unsent")
+          return this.#list.change(key, ({ state }) =>
+            state === "unsent" ? { state: "invalid", remark: messageOf(error) } : {},
+          );
         // An order needs a final account, and that wait is no node's fault.
         return error instanceof GaveUp && (awaitedFunds || this.#awaitsFunds) && !call.stop.signal.aborted
           ? advance()
@@ -125,26 +137,36 @@ export class Orders {
     const order = request ? orderOfRequest(request) : { key, to, amount, reference };
     const pay = (want: Firmness, options: PayOptions) =>
       request ? wallet.payRequest(request, want, options) : wallet.pay(order, want, options);
-    const note = ({ state, id, block, place }: OrderOutcome) =>
-      this.#list.change(key, () =>
-        state === "paid" || state === "cancelled" || state === "committed"
-          ? { state, id, fork: block.fork, time: place?.time }
-          : {},
-      );
+    const note = (outcome: OrderOutcome) => this.#note(key, "transfers" in order ? order.transfers : [order], outcome);
+    const signing = (now: Entry, ids: string[]) => ({ signed: [...new Set([...(now.signed ?? []), ...ids])].slice(-signedKept) });
     if (entry.cancelAsked) {
-      const outcome = await wallet.cancel(order, { signal });
+      const outcome = await wallet.cancel(order, {
+        signal,
+        onSending: (_, ids) => this.#list.change(key, (now) => signing(now, ids)),
+      });
       // What beat the cancel may have had other terms.
       return note(outcome.state === "paid" ? await wallet.outcome(order, { signal }) : outcome);
     }
     if (!isWanted(entry)) return note(await wallet.outcome(order, { signal }));
-    const onSending = (_: string, [id]: string[]) =>
+    const onSending = (_: string, ids: string[]) =>
       this.#list.change(key, (now) => {
         if (now.cancelAsked) throw new Error("it is being cancelled");
-        return now.state === "committed" ? {} : { state: "sent", id };
+        return { ...signing(now, ids), ...(now.state !== "committed" && { state: "sent", id: ids[0] }) };
       });
     const outcome = entry.state === "committed" ? undefined : await pay("committed", { signal, onSending });
     if (outcome) await note(outcome);
     if (outcome?.state !== "paid") await note(await pay("final", { signal, onSending }));
+  }
+
+  /** A named order's record does not say which transaction ended it, so that is looked for. */
+  async #note(key: string, transfers: Row[], outcome: OrderOutcome): Promise<void> {
+    const { state, block } = outcome;
+    if (state !== "paid" && state !== "cancelled" && state !== "committed") return;
+    const known = (await this.#list.read()).find((entry) => entry.key === key);
+    const { id, place } = outcome.id ? outcome : await finalAmong(this.client, known?.signed ?? []);
+    const earlier = state === "paid" && known?.state === "unsent";
+    const remark = earlier && !id ? await describeEqual(this.client, this.wallet.address, transfers) : "";
+    await this.#list.change(key, () => ({ state, id, fork: block.fork, time: place?.time, earlier, remark }));
   }
 
   async #act(entry: Entry, action: Action): Promise<void> {
@@ -162,8 +184,7 @@ export class Orders {
   }
 
   #show(entries: Entry[], locks: Set<string | undefined>): void {
-    const rows = new Map<string, HTMLElement>();
-    for (const entry of entries) {
+    const rows = entries.map((entry) => {
       const problem = this.#problems.get(entry.key);
       const view = viewOf(entry, {
         working: locks.has(this.#lockOf(entry)),
@@ -176,21 +197,18 @@ export class Orders {
         time: entry.time && isClosed(entry) ? `in a block at ${new Date(Number(entry.time)).toLocaleString()}` : "",
         ...remarksOn(entry, problem),
       };
-      const gist = JSON.stringify([entry.key, view, remarks]);
-      rows.set(gist, this.#rows.get(gist) ?? this.#row(entry, view, remarks));
-    }
-    const list = element("orders");
-    for (const [gist, row] of this.#rows) if (!rows.has(gist)) row.remove();
-    for (const [i, row] of [...rows.values()].entries())
-      if (list.children[i] !== row) list.insertBefore(row, list.children[i] ?? null);
-    this.#rows = rows;
+      return { gist: JSON.stringify([entry.key, view, remarks]), make: () => this.#row(entry, view, remarks) };
+    });
+    showRows(element("orders"), rows);
     element("older").hidden = entries.length < closedKept;
   }
 
   #row(entry: Entry, [state, detail, ...actions]: View, remarks: Record<string, string>): HTMLElement {
     const row = element<HTMLTemplateElement>("row").content.firstElementChild?.cloneNode(true) as HTMLElement;
-    const name = entry.link ? `for the request ${parseRequest(entry.link, { asRead: true }).id}` : `named ${entry.key}`;
-    const named = /^auto-\d/.test(entry.key) ? "" : name;
+    const name = entry.link
+      ? `for the request ${quoted(parseRequest(entry.link, { asRead: true }).id)}`
+      : `named ${quoted(entry.key)}`;
+    const named = /^auto-\d+-[a-z2-7]{16}$/.test(entry.key) ? "" : name;
     const reference = `${entry.reference ? `with reference ${entry.reference}` : ""} ${named}`;
     const texts = { amount: amountText(entry.amount), to: entry.to, reference, state, detail, ...remarks };
     row.dataset.state = entry.state;

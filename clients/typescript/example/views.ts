@@ -1,6 +1,6 @@
 // What the list says of an order.
 
-import { Expired, GaveUp, NoFunds, Refusal, Unsettled } from "../src/index.js";
+import { GaveUp, NoFunds, Refusal, Unsettled } from "../src/index.js";
 import { messageOf } from "./forms.js";
 import { type Entry, isClosed } from "./list.js";
 
@@ -29,6 +29,13 @@ export const lacksAccount = (error: unknown) => error instanceof Refusal && erro
 
 export function viewOf(entry: Entry, { working, fork, awaitsFunds, problem }: Facts): View {
   const { state, cancelAsked, remark } = entry;
+  if (state === "paid" && entry.earlier)
+    return [
+      "PAID EARLIER",
+      `Nothing was paid now, and a second payment needs a new ${entry.link ? "request" : "name"}. ${remark ?? ""}`,
+    ];
+  if (state === "invalid") return ["NOT SENT", `No wallet can sign it, so enter it anew: ${remark}`];
+  if (state === "expired") return ["EXPIRED", "The request is past its time, and is not paid. Ask its payee for a new one."];
   if (state === "paid") return ["PAID", cancelAsked ? "The cancel came too late." : ""];
   if (state === "refused")
     return ["REFUSED", `This name was used before, so look at the final payments before you pay it anew: ${remark}`];
@@ -51,8 +58,6 @@ export function viewOf(entry: Entry, { working, fork, awaitsFunds, problem }: Fa
       "Unconfirmed",
       "A reset has undone its block, unless that was final by then. It has paid or may still pay, so don't enter it again.",
     ];
-  if ((problem instanceof Unsettled ? problem.cause : problem) instanceof Expired)
-    return ["Expired", "The request is past its time, and is not paid. Ask its payee for a new one."];
   if (state !== "unsent" && !isWanted(entry))
     return [
       "Open",

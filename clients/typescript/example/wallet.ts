@@ -8,6 +8,7 @@ import {
   hasPast,
   type LedgerRules,
   parseAddress,
+  type Rules,
   Unknown,
   Wallet,
 } from "../src/index.js";
@@ -97,6 +98,12 @@ async function showFinalBalance(client: Client, address: string): Promise<void> 
   show("balance", `Balance (final): ${amountText(balance)}`);
 }
 
+/** The last figure stays while the nodes don't say, as the balance does. */
+async function showReserved(client: Client, address: string): Promise<void> {
+  const holdings = await client.holdings(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
+  if (holdings) show("reserved", holdings.reserved ? `On hold, besides that: ${amountText(holdings.reserved)}` : "");
+}
+
 async function showCommittedBalance(client: Client, address: string, orders: Orders): Promise<void> {
   const account = await client.account(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
   show("committed", `Committed, which a reset can undo: ${account ? amountText(account.committed.balance) : "not known now"}`);
@@ -123,6 +130,7 @@ async function followBalance(client: Client, address: string, history: History, 
     }
     await Promise.all([
       watched("balance", "The balance can't be read, and may be out of date", showFinalBalance(client, address)),
+      showReserved(client, address),
       showCommittedBalance(client, address, orders),
     ]);
     await Promise.race([changed, pause(balanceMs)]);
@@ -133,10 +141,11 @@ function feesText({ fee, opening_fee }: LedgerRules): string {
   return amountText(fee) + (opening_fee ? `, and ${amountText(opening_fee)} more for a name or a payee with no account,` : "");
 }
 
-async function followFees(client: Client): Promise<void> {
+async function followFees(client: Client, tell: (rules: Rules) => void): Promise<void> {
   for (; ; await pause(feesMs)) {
     const rules = await client.rules().catch(() => undefined); // the balance's trouble says why
     if (!rules) continue;
+    tell(rules);
     const changes = rules.toCome.map(
       (change) => ` It is ${feesText(change.rules)} from ${new Date(Number(change.date)).toLocaleString()}.`,
     );
@@ -154,9 +163,8 @@ element("address").textContent = formatAddress(wallet.address);
 element("export").onclick = () => void watched("oldBook", "The old book can't be read", saveOldBook(client, wallet.address));
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
-takeRequests(client, orders);
 element("opened").hidden = false;
-void followFees(client);
+void followFees(client, takeRequests(client, orders));
 void followBalance(client, wallet.address, history, orders);
 void (async () => {
   for (; ; await pause(refreshMs)) await watched("orders", "The orders can't be read", refreshOrders(orders));

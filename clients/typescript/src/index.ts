@@ -50,4 +50,4 @@ export { type Header, type Hex, type LedgerRules, type Payment, parsePayment, ty
 export { browserStore, memoryStore, type Store } from "./store.js";
 export type { Draft, Envelope, Step, Transaction } from "./transaction.js";
 export { type PayOptions, type SharedAccount, Wallet } from "./wallet.js";
-export { describeGranted, describeReference } from "./words.js";
+export { describeGranted, describeReference, quoted } from "./words.js";

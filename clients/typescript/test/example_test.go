@@ -179,6 +179,8 @@ func TestTheExample(t *testing.T) {
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", "40", "order", "invoice 7")
 		d.lists("40 PAID")
+		d.says("#orders .time", "in a block")
+		id := strings.TrimPrefix(d.get(`orders.querySelector(".id").textContent`), "Transaction ")
 		d.submit("pay", "to", payee, "amount", "40", "order", "invoice 7")
 		d.says("#pay .problem", "already an order of this name")
 		for _, amount := range []string{"40", "41"} {
@@ -186,7 +188,10 @@ func TestTheExample(t *testing.T) {
 			d = d.load().unlock()
 			d.says("#payments", "paid 40 to "+payee)
 			d.submit("pay", "to", payee, "amount", amount, "order", "invoice 7")
-			d.lists(map[string]string{"40": "40 PAID", "41": "41 REFUSED"}[amount])
+			if d.lists(map[string]string{"40": "40 PAID EARLIER", "41": "41 REFUSED"}[amount]); amount == "40" {
+				d.says("#orders .detail", "Nothing was paid now")
+				d.says("#orders .detail", "by the transaction "+id)
+			}
 		}
 		d.says("#orders", "is already an order with other terms")
 		d.MustReload().MustWaitLoad()

@@ -299,7 +299,7 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).Pay(net.Context, order, client.Final))
 		d = d.load().unlock()
 		payNamed(d, "40", name)
-		d.lists("40 PAID")
+		d.lists("40 PAID EARLIER")
 		payNamed(d, "40", name+"0")
 		d.lists("40 PAID, 40 PAID")
 		d.spent(80, 2)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/go-rod/rod/lib/proto"
 
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
@@ -48,4 +50,36 @@ func TestWhatThePointerRestsOnKeepsStill(t *testing.T) {
 	still := page.MustEval(`() => document.querySelector("#chain a").hash`).Str()
 	page.Mouse.MustMoveTo(1, 1)
 	page.holds("the row move again", `(still) => document.querySelector("#chain a").hash !== still`, still)
+}
+
+func TestATapOpensTheBlockThatItWasAimedAt(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}, BlockInterval: 100 * time.Millisecond})
+	page := openTab(t, chromium, net.URLs[0])
+	page.MustSetViewport(390, 720, 1, true)
+	must.Pass(t, proto.EmulationSetTouchEmulationEnabled{Enabled: true}.Call(page))
+	keepBusy(t, net)
+	const height = `Number(document.getElementById("height").textContent.replaceAll(",", ""))`
+	// aim returns once the chain has moved on, as it does while a finger is on its way.
+	aim := func() (hash string, x, y float64) {
+		page.holds("a full row", `() => document.querySelectorAll("#chain a").length >= 3 && `+height+` > 10`)
+		at := page.MustEval(`() => {
+			const block = document.querySelector("#chain a"), { x, y } = block.getBoundingClientRect();
+			return [block.hash, x + 20, y + 20, ` + height + `];
+		}`).Arr()
+		page.holds("more blocks", `(from) => `+height+` > from + 5`, at[3])
+		return at[0].Str(), at[1].Num(), at[2].Num()
+	}
+	_, x, y := aim()
+	page.Touch.MustTap(x, y)
+	page.see("#chain-note", "The row keeps still")
+	if opened := page.MustEval(`() => location.hash`).Str(); opened != "" {
+		t.Errorf("a tap on the moving row opened %s", opened)
+	}
+	aimed, x, y := aim()
+	page.Touch.MustTap(x, y)
+	page.see("#found", "Block "+aimed[1:]+" of fork 0")
+	page.MustElement("#query").MustTap()
+	page.holds("the row move again", `(still) => document.querySelector("#chain a").hash !== still`, aimed)
 }

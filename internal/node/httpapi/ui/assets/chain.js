@@ -43,6 +43,13 @@ function layOut(overview, reset, columns) {
   return { recent, cells };
 }
 
+// A finger gives no warning, and the block that it aimed at has moved on. So its first tap only stops the row.
+let [touched, stops] = [false, false];
+byID("chain").addEventListener("pointerenter", (event) => {
+  touched = event.pointerType === "touch";
+  stops = touched && !isPointedAt();
+});
+byID("chain").addEventListener("click", (event) => stops && event.preventDefault());
 const isPointedAt = pointedAt("chain");
 let layout = {};
 
@@ -70,6 +77,7 @@ export function drawChain(overview, resets) {
   }
   byID("chain").style.gridTemplateColumns = `repeat(${columns}, minmax(0, 1fr))`;
   fill("chain", ...drawn);
+  fill("chain-note", isPointedAt() && touched ? "The row keeps still. Tap a block to open it, or elsewhere to go on." : "");
 }
 
 async function learn(fork, height) {

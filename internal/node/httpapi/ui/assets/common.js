@@ -53,11 +53,12 @@ export async function get(path) {
   throw Object.assign(new Error(body?.error?.message ?? "The node does not answer"), { refusal: body?.error?.code });
 }
 
-// pointedAt returns a test of whether the pointer is in an element. Unlike :hover, that ends when a finger lifts.
+// pointedAt returns a test of whether the pointer is in an element. A finger counts as there until it touches something else.
 export function pointedAt(id) {
   let inside = false;
   byID(id).addEventListener("pointerenter", () => (inside = true));
-  byID(id).addEventListener("pointerleave", () => (inside = false));
+  byID(id).addEventListener("pointerleave", (event) => (inside = event.pointerType === "touch"));
+  addEventListener("pointerdown", (event) => (inside = event.composedPath().includes(byID(id))));
   return () => inside;
 }
 

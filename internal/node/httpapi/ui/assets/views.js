@@ -155,7 +155,7 @@ async function blockRow(p) {
   return [short(senderOf(kind, p), "from "), to, movesNothing(kind) ? "" : number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)];
 }
 
-// A transaction has several entries. A node has not counted the payments of an old block.
+// A transaction has several entries. An archive has not counted the payments that they make.
 const sizeOf = ({ counted, payments: entries }) => (counted === undefined ? `${number(entries)} ${entries === 1 ? "entry" : "entries"}` : count(counted, "payment"));
 
 export async function showBlock(block, from) {
