@@ -249,13 +249,13 @@ func TestTheManualsJobs(t *testing.T) {
 		}
 		link := must.Get(request.Link())
 		var d desk
-		for range 2 {
+		for _, state := range []string{"PAID", "PAID EARLIER"} {
 			d = desk{tab{t: t}, site.fresh(), net, newGate(t, net.URLs[0]), 6}
 			d.tab = d.site.open(t, "/#"+link)
 			d.choose(net.Genesis)
 			d.unlock().says("#asked", request.Words())
 			d.submit("request")
-			d.lists("2,000 PAID")
+			d.lists("2,000 " + state)
 		}
 		must.Get(c.AwaitRequest(net.Context, request))
 		d.submit("request", "link", link)
@@ -266,7 +266,7 @@ func TestTheManualsJobs(t *testing.T) {
 		d.says("#request .problem", `does not know its field "tip"`)
 		request.ID, request.Made, request.Expires = "old", time.Unix(1e9, 0), time.Unix(1e9, 0)
 		d.submit("request", "link", must.Get(request.Link()))
-		d.lists("2,000 Expired, 2,000 PAID")
+		d.lists("2,000 EXPIRED, 2,000 PAID EARLIER")
 		d.spent(2000, 2)
 	})
 }
