@@ -1453,7 +1453,7 @@ components:
         fork: {type: integer}
         first_discarded: {type: integer}
         last_discarded: {type: integer}
-        payments_rolled_back: {type: integer}
+        payments_rolled_back: {type: integer, description: "A transaction counts as its transfers, or as one if it has none."}
         partial: {type: boolean, description: "This node did not see all that was discarded, and completed the figures from the carry. The true ones may be higher."}
         time: {$ref: "#/components/schemas/Millis"}
     Header:
@@ -1656,7 +1656,7 @@ components:
           type: object
           description: Only on a node that keeps an archive.
           properties:
-            payments: {type: integer}
+            payments: {type: integer, description: "How many rows it holds, with transactions' leads and postings."}
             through_height: {type: integer, description: Its newest block.}
             missing_blocks: {type: integer, description: The older blocks that it lacks.}
             stopped: {type: boolean, description: It has no room to grow.}
@@ -1731,7 +1731,7 @@ components:
         included: {type: integer, description: Registrations in blocks.}
         anchored: {type: integer, description: Registrations in the checkpoint.}
         deadline: {type: integer, format: int64, description: "The nearest that can still cause a reset, in Unix milliseconds, or 0."}
-        unanchored_payments: {type: integer, description: What a reset would roll back now.}
+        unanchored_payments: {type: integer, description: "What a reset would roll back now. A transaction counts as its transfers, or as one if it has none."}
         disk:
           type: object
           description: The room on the disk that holds the node's data.

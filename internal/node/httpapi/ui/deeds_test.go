@@ -20,7 +20,8 @@ import (
 
 func post(t *testing.T, node string, signed *tx.Signed) string {
 	t.Helper()
-	answer := must.Get(http.Post(node+"/v1/transactions", "", strings.NewReader(fmt.Sprintf(`{"transaction": "%x"}`, signed.Bytes()))))
+	answer, err := http.Post(node+"/v1/transactions", "", strings.NewReader(fmt.Sprintf(`{"transaction": "%x"}`, signed.Bytes())))
+	must.Pass(t, err)
 	defer answer.Body.Close()
 	if answer.StatusCode >= http.StatusBadRequest {
 		t.Fatalf("the node answers %s", must.Get(io.ReadAll(answer.Body)))
@@ -122,7 +123,8 @@ func TestAPaymentCountsOnceInEveryFigure(t *testing.T) {
 		return said
 	}
 	metrics := func() []byte {
-		answer := must.Get(http.Get(net.URLs[0] + "/metrics"))
+		answer, err := http.Get(net.URLs[0] + "/metrics")
+		must.Pass(t, err)
 		defer answer.Body.Close()
 		return must.Get(io.ReadAll(answer.Body))
 	}

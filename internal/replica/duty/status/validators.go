@@ -54,6 +54,10 @@ func (r *Reporter) Validators() []Voter {
 		case p != nil && p.Newest != nil && p.Newest.Fork == r.Fork():
 			voters[i].LastVote = p.Newest.Height
 		}
+		// One that has only just got its seat has had no height either.
+		if head := r.Chain.Head(); voters[i].Linked && head.Fork == r.Fork() && head.SetHash != set.Hash() {
+			voters[i].NewlyFree = voters[i].NewlyFree || (p != nil && voters[i].LastVote == 0)
+		}
 	}
 	for i, seen := 0, r.sightings(); i < len(voters) && !r.Tree.InMesh(); i++ {
 		v, s := &voters[i], seen[wire.TagOf(voters[i].Key)]
