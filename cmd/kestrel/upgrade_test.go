@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/tx"
 )
 
 // released is what the nodes of the last release said just before they were killed.
@@ -33,6 +34,8 @@ type released struct {
 	Blocks   []api.Block
 	// Locked is a height at which some validators had precommitted, and none had committed.
 	Locked chain.Height
+	// Placed is the date of one order, if the release paid by transactions.
+	Placed string
 }
 
 // The homes are those that testdata/make-released-homes had each release write. Only their ports are changed.
@@ -64,6 +67,11 @@ func TestHomesOfTheFifthReleaseGoOnAsTheSameChain(t *testing.T) {
 func TestHomesOfTheSixthReleaseGoOnAsTheSameChain(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-6.tar.gz")
+}
+
+func TestHomesOfTheSeventhReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	goOnFrom(t, "testdata/released-homes-7.tar.gz")
 }
 
 func goOnFrom(t *testing.T, homes string) {
@@ -116,7 +124,10 @@ func goOnFrom(t *testing.T, homes string) {
 		}
 	}
 	payer := append([]string{"--key", in("payer.toml")}, chainFlags...)
-	if out, err := kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Output(); err == nil {
+	transacts := before.Placed != ""
+	if transacts {
+		expectOrdersKept(t, &before, payer)
+	} else if out, err := kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Output(); err == nil {
 		t.Errorf("the key has migrated before the chain takes transactions: %s", out)
 	}
 
@@ -139,11 +150,31 @@ func goOnFrom(t *testing.T, homes string) {
 
 	switchOnNewest(t, in("net"), anchor)
 	devnettest.Eventually(t, "the nodes to take transactions", func() bool { // the first releases' payments had no IDs
-		return kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Run() == nil
+		return transacts || kestrel(t, append([]string{"wallet", "migrate", "--trust-book"}, payer...)...).Run() == nil
 	})
 	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "60", "--reference", "7", "--id", "rent"}, payer...)...)
 	credits(25 + 60)
+	if transacts {
+		held := devnettest.Wallet(0).Public().String()
+		succeed(t, append([]string{"wallet", "capture", "320", "--reference", "7", "--id", "night", "--account", held, "--grant", "room", "--key", in("payee.toml")}, chainFlags...)...)
+		credits(25 + 60 + 320)
+	}
 	resizeSet(t, in("net"), anchor, urls[0], "3")
+}
+
+// expectOrdersKept reads the release's notes, hold and records. What the exchange credits later shows that no repeat has paid.
+func expectOrdersKept(t *testing.T, before *released, payer []string) {
+	says := func(want string, args ...string) {
+		t.Helper()
+		if out, err := kestrel(t, slices.Concat([]string{"wallet"}, args, payer)...).CombinedOutput(); err != nil || !strings.Contains(string(out), want) {
+			t.Errorf("wallet %v does not say %q: %v\n%s", args, want, err, out)
+		}
+	}
+	says("bill-9223372036854775808", "pending")
+	says("a hold of 700", "grant", "list", "room")
+	for _, amount := range []string{"100", "200", "500"} { // anchored at once, after a carry, and only since the upgrade
+		says("An earlier run", "pay", before.Payee.String(), amount, "--reference", "7", "--id", "bill-"+amount)
+	}
 }
 
 // switchOnNewest goes one version at a time, as the rules demand.
@@ -184,7 +215,7 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 	// The third release's last node had pruned, but had deleted none of its batches' files yet.
 	page := call[api.AccountHistory](url+"/v1/accounts/"+before.Payee.String()+"/payments?failed=true", nil)
 	for i, want := range before.Receipts {
-		if i >= len(page.Payments) || page.Payments[i].Receipt.ID != want.ID {
+		if i >= len(page.Payments) || paidBy(&page.Payments[i]) != want.ID {
 			t.Errorf("%s does not list %+v in its place, in a page from block %d", url, want, page.FromHeight)
 		}
 		got := call[chain.Receipt](url+"/v1/payments/"+want.ID.String(), nil)
@@ -215,6 +246,12 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 			t.Errorf("%s gives the block %+v, want %+v", url, got, want)
 		}
 	}
+}
+
+// paidBy returns the ID that a row's payer knows.
+func paidBy(row *api.AccountPayment) chain.Hash {
+	transfer, _ := tx.ReadTransfer(&row.Payment)
+	return cmp.Or(transfer.Transaction, row.Receipt.ID)
 }
 
 // issueTokens takes the changelog's step for the shared token, and has a validator use its own.
