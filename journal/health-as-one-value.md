@@ -2,7 +2,7 @@
 
 **Problem.** Testers showed six ways for a node that did no work to say that it was well. Ready, cut off, able and fit for the lease each had a test of its own, and each passed until some bad news came. A hung disk and a node with no links bring none.
 
-**Choice.** `startup.Health` has the ages of four kinds of evidence, and evidence that never came is infinitely old. [The manual](../docs/starting.md#a-nodes-health) has the thresholds. The signer's calls did not change: the holder and the standby each send one bit, as before.
+**Choice.** `startup.Health` has the ages of five kinds of evidence, and evidence that never came is infinitely old. [The manual](../docs/starting.md#a-nodes-health) has the thresholds. The signer's calls did not change: the holder and the standby each send one bit, as before.
 
 The danger was that a stall which all share would make every node unready, or move every lease. Three rules answer it.
 

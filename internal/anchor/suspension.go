@@ -24,7 +24,7 @@ type Cause string
 const (
 	// Silent says that its node did not poll the anchor for suspend_after.
 	Silent Cause = "silent"
-	// Unable says that its node polled, but could not vote for as long.
+	// Unable says that its node polled, but could not vote for as long, or when no quorum could.
 	Unable Cause = "unable"
 	// Lost says that it was silent when no quorum was left.
 	Lost Cause = "lost"
@@ -70,7 +70,7 @@ func (c Cause) Meaning() string {
 	case Silent:
 		return "the anchor did not hear its node for suspend_after"
 	case Unable:
-		return "its node could not vote for suspend_after"
+		return "its node could not vote for suspend_after, or when no quorum could"
 	case Lost:
 		return "the anchor did not hear its node when no quorum was left"
 	case SignedTwice:

@@ -129,8 +129,46 @@ func TestAChainThatStandsStillGetsAListOnlyIfThatHelps(t *testing.T) {
 
 	l = newLeader(t)
 	l.unable = []int{0, 1, 2, 3}
+	l.halted(attendance.RescueUnableAfter-time.Second, 0, 9)
+	l.want(0, "")
+	l.halted(3*time.Second, 0, 9)
+	l.want(1, anchor.Unable, 0, 1, 2, 3)
+}
+
+func TestARescueSeatsNoKeyThatCannotVote(t *testing.T) {
+	for name, unable := range map[string][]int{"the rest are able": {0, 1, 2}, "the rest hear too few to say so": {0, 1, 2, 3, 4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t)
+			l.unable = []int{0, 1, 2}
+			l.running(chain.DefaultSuspendAfter+time.Minute, 0, 9)
+			l.unable = unable
+			l.halted(attendance.RescueAfter+3*time.Second, 0, 6)
+			if set := l.log.SetAt(l.log.Required()); l.log.Fork() != 1 || len(set.Voters()) != 4 {
+				t.Fatalf("fork %d lists %v", l.log.Fork(), l.log.Suspended())
+			}
+		})
+	}
+}
+
+// A list that spares the key with the hung disk would leave no quorum.
+func TestARescueListsAKeyThatPollsIfTheAbleNeedThat(t *testing.T) {
+	l := newLeader(t)
+	l.running(time.Minute, 0, 9)
+	l.unable = []int{0, 1}
+	l.halted(attendance.RescueAfter+3*time.Second, 0, 5)
+	if l.log.Fork() != 1 || len(l.log.Suspended()) != 6 {
+		t.Fatalf("fork %d lists %v", l.log.Fork(), l.log.Suspended())
+	}
+}
+
+func TestTheAnchorSaysWhyItCannotRescueThoseWhoPoll(t *testing.T) {
+	l := newLeader(t)
+	l.running(time.Minute, 0, 9)
+	l.unable = []int{0, 1, 2, 3, 4, 5, 6}
 	l.halted(time.Hour, 0, 9)
-	l.want(0, anchor.Unable, 0, 1, 2, 3)
+	if l.want(0, ""); !strings.Contains(l.stuck, "a quorum polls") {
+		t.Fatalf("the anchor says %q", l.stuck)
+	}
 }
 
 func TestFoundersMayStartAtAnyTime(t *testing.T) {

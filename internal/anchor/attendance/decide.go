@@ -12,6 +12,8 @@ import (
 const (
 	// RescueAfter is how long a quorum may be missing. It outlasts a restart of every node, and leaves a reset time within 30 s.
 	RescueAfter = 20 * time.Second
+	// RescueUnableAfter is the same for a quorum that polls. Its word is up to a poll old, and a renewal or a mended link may yet do.
+	RescueUnableAfter = RescueAfter + silentAfter
 	// ReturnAfter is how long a suspended key must be able to vote before it comes back.
 	ReturnAfter = 30 * time.Second
 	// listsApart bounds how fast lists fill the log and redraw the proposers.
@@ -38,16 +40,22 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 	case log.Checkpoint().Height == 0: // founders may start at any time
 		return Step{}
 	case after == 0:
-		return r.post(log, nil)
+		return r.postFirstSound(log, date, nobody, r.untilItReturns)
 	case !r.hearsAThird && now.Sub(r.movedAt) >= RescueAfter:
 		return Step{Stuck: "no quorum is left, and the anchor hears no more than a third of the stake, which is too little to go on with"}
-	case r.lacksQuorum(log):
-		if step := r.rescue(log, list(log, date, orSignedTwice(log, r.lostUnlessItPolls))); step.Stuck == "" {
+	case r.lacksQuorum(log, RescueAfter, func(is record) time.Time { return is.heard }):
+		// Keys that only poll come last. A new fork frees some, such as those that have rebooted.
+		return r.rescueByFirst(log, date, append(r.plansOfTheAble(), plan{r.keepingTheUnable, r.polls}, plan{r.lostUnlessItPolls, r.polls}))
+	}
+	var stuck string
+	if r.lacksQuorum(log, RescueUnableAfter, func(is record) time.Time { return is.able }) {
+		if step := r.rescueByFirst(log, date, r.plansOfTheAble()); step.Stuck == "" {
 			return step
 		}
-		return r.rescue(log, list(log, date, r.lostUnlessItPolls)) // a chain that needs such keys is no safer for being halted
-	case r.needsTheSuspended(log):
-		step := r.rescue(log, list(log, date, func(key chain.Key, was *anchor.Suspension) anchor.Cause {
+		stuck = "a quorum polls, but those who say that they can vote are too few to go on with; check the links between validators, and what each is waiting for"
+	}
+	if r.needsTheSuspended(log) {
+		step := r.rescue(log, r.polls, list(log, date, func(key chain.Key, was *anchor.Suspension) anchor.Cause {
 			if was == nil || r.mayReturn(log, key) {
 				return ""
 			}
@@ -60,25 +68,56 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 			return step
 		}
 	}
+	step := r.postFirstSound(log, date, func(key chain.Key, was *anchor.Suspension) anchor.Cause { return r.causeOf(key, was, after) })
+	step.Stuck = stuck
+	return step
+}
+
+// postFirstSound goes by the first rule whose list the able can go on with, or is posted already.
+func (r *Register) postFirstSound(log *anchor.Log, date chain.Time, rules ...rule) Step {
 	// A list has a deadline. While nothing becomes final it would bring a reset, which helps only if too few can vote.
 	if (r.standsStill(log) || log.Checkpoint().Fork < log.Fork()) && canGoOn(log.SetAt(log.Required()), r.isAble) {
 		return Step{}
 	}
-	absent := func(key chain.Key, was *anchor.Suspension) anchor.Cause { return r.causeOf(key, was, after) }
-	for _, rule := range []rule{orSignedTwice(log, absent), absent} {
-		if next := list(log, date, rule); log.Lists(next) || canGoOnWithout(log, next, r.isAble) {
-			return r.post(log, next)
+	for _, strict := range []bool{true, false} {
+		for _, rule := range rules {
+			if next := list(log, date, orSignedTwice(strict, log, rule)); log.Lists(next) || canGoOnWithout(log, next, r.isAble) {
+				return r.post(log, next)
+			}
 		}
 	}
 	return Step{}
 }
 
+// A plan for a rescue says whom to list, and on whom to count for a quorum.
+type plan struct {
+	rule   rule
+	counts func(chain.Key) bool
+}
+
+// plansOfTheAble list a key that polls only if the able could not go on beside it.
+func (r *Register) plansOfTheAble() []plan {
+	return []plan{{r.keepingTheUnable, r.isAble}, {r.unlessItIsAble, r.isAble}}
+}
+
+func (r *Register) rescueByFirst(log *anchor.Log, date chain.Time, plans []plan) (step Step) {
+	for _, strict := range []bool{true, false} {
+		for _, p := range plans {
+			if step = r.rescue(log, p.counts, list(log, date, orSignedTwice(strict, log, p.rule))); step.Stuck == "" {
+				return step
+			}
+		}
+	}
+	return step
+}
+
 // A rule returns why a key is to be listed, or "". It is shown the key's line in the posted list, if there is one.
 type rule func(key chain.Key, was *anchor.Suspension) anchor.Cause
 
-func orSignedTwice(log *anchor.Log, otherwise rule) rule {
+// orSignedTwice is tried strictly first. A chain that needs such keys is no safer for being halted.
+func orSignedTwice(strict bool, log *anchor.Log, otherwise rule) rule {
 	return func(key chain.Key, was *anchor.Suspension) anchor.Cause {
-		if log.HasSignedTwice(key) {
+		if strict && log.HasSignedTwice(key) {
 			return anchor.SignedTwice
 		}
 		return otherwise(key, was)
@@ -90,6 +129,29 @@ func (r *Register) lostUnlessItPolls(key chain.Key, _ *anchor.Suspension) anchor
 		return ""
 	}
 	return anchor.Lost
+}
+
+func (r *Register) keepingTheUnable(key chain.Key, was *anchor.Suspension) anchor.Cause {
+	if was != nil {
+		return r.unlessItIsAble(key, was)
+	}
+	return r.lostUnlessItPolls(key, was)
+}
+
+func (r *Register) unlessItIsAble(key chain.Key, was *anchor.Suspension) anchor.Cause {
+	if r.polls(key) && !r.isAble(key) {
+		return anchor.Unable
+	}
+	return r.lostUnlessItPolls(key, was)
+}
+
+func nobody(chain.Key, *anchor.Suspension) anchor.Cause { return "" }
+
+func (r *Register) untilItReturns(key chain.Key, was *anchor.Suspension) anchor.Cause {
+	if was == nil {
+		return ""
+	}
+	return r.causeOf(key, was, 0)
 }
 
 func (r *Register) post(log *anchor.Log, list anchor.Suspensions) Step {
@@ -128,12 +190,12 @@ func (r *Register) causeOf(key chain.Key, was *anchor.Suspension, after time.Dur
 	return anchor.Silent
 }
 
-// lacksQuorum counts all that were lately heard. So liars can bring a rescue only if they could stop the chain anyway.
+// lacksQuorum counts all that have lately given some sign. So liars can bring a rescue only if they could stop the chain anyway.
 // A new fork's set gets its time too, since joiners may start at the reset.
-func (r *Register) lacksQuorum(log *anchor.Log) bool {
+func (r *Register) lacksQuorum(log *anchor.Log, wait time.Duration, lastSign func(record) time.Time) bool {
 	set := log.SetAt(log.Required())
 	return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
-		return key != chain.Keyless && r.since(r.movedAt, r.keys[key].heard) < RescueAfter
+		return key != chain.Keyless && r.since(r.movedAt, lastSign(r.keys[key])) < wait
 	}))
 }
 
@@ -156,12 +218,12 @@ func (r *Register) standsStill(log *anchor.Log) bool {
 }
 
 // rescue first posts the list, and then opens the fork.
-func (r *Register) rescue(log *anchor.Log, list anchor.Suspensions) Step {
+func (r *Register) rescue(log *anchor.Log, counts func(chain.Key) bool, list anchor.Suspensions) Step {
 	set, next := log.SetAt(log.Required()), log.SetListing(log.Registrations(), list)
 	switch {
-	case !canGoOnWithout(log, list, r.polls):
+	case !canGoOnWithout(log, list, counts):
 		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll would be none after every registration, with a stake of %d in %d",
-			next.StakeOf(r.polls), next.Whole())}
+			next.StakeOf(counts), next.Whole())}
 	case !anchor.AreWitnesses(set, r.polls) || !areWitnesses(append(log.Replaced(log.Registrations()), log.SetListing(log.Registrations(), log.SuspendedAt(log.Required()))), r.polls):
 		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll, with a stake of %d in %d, are too few to show that the rest have not gone on with a restored anchor",
 			set.StakeOf(r.polls), set.Voting())}

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/attendance"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -271,6 +272,65 @@ func TestSuspensionCanBeTurnedOff(t *testing.T) {
 		w.runFor(2 * rescueLimit)
 		w.expect(w.model.fork() == 0 && len(w.suspended()) == 0, "the chain was rescued")
 	})
+}
+
+func TestTurningSuspensionOffSeatsNoDeadThatTheChainCannotBear(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	playWithGroup(t, 1, 3, func(p *plan) { p.validators = 5 }, func(w *world, _ *anchorGroup) {
+		w.commitBlocks(3)
+		w.lose(w.nodes[:2]...)
+		w.finalizePayment(rescueLimit)
+		w.changeRules(chain.Settings{"suspend_after": "0s"})
+		w.runFor(time.Minute)
+		w.awaitSuspended(0, w.nodes[:2]...)
+		w.finalizePayment(commitLimit)
+		w.nodes[0].start()
+		w.awaitSuspended(rescueLimit)
+	})
+}
+
+// splitAfter cuts the validators into sides of these sizes, and a last of the rest. All still reach the anchor.
+func (w *world) splitAfter(sizes ...int) (heal func()) {
+	w.finalizeBlock()
+	rest, heal := w.nodes, func() {}
+	for _, size := range sizes {
+		rest, heal = rest[size:], both(heal, w.untilHealed(w.cut(rest[:size], false, true)))
+	}
+	return heal
+}
+
+func TestASplitWhoseSidesAllReachTheAnchorIsRescued(t *testing.T) {
+	t.Parallel()
+	for _, sides := range [][2]int{{3, 2}, {2, 2}} {
+		t.Run(fmt.Sprint(sides), func(t *testing.T) {
+			needsFaultsTag(t)
+			playWithGroup(t, 2, 3, ofValidators(sides[0]+sides[1]), func(w *world, _ *anchorGroup) {
+				heal := w.splitAfter(sides[0])
+				w.finalizePayment(attendance.RescueUnableAfter + commitLimit)
+				w.runFor(time.Minute)
+				w.expect(w.model.fork() == 1 && len(w.suspended()) == sides[1], "fork %d suspends %v", w.model.fork(), w.suspended())
+				heal()
+				w.awaitSuspended(attendance.ReturnAfter + rescueLimit)
+				w.expect(w.model.fork() == 1, "their return cost a reset")
+			})
+		})
+	}
+}
+
+// A poll says only whether its node hears over half of the stake, so the anchor can't tell the largest of three sides.
+func TestOpenASplitWithNoMajorityIsNotRescued(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	var wrong error
+	playWithGroup(t, 1, 3, ofValidators(7), func(w *world, g *anchorGroup) {
+		w.splitAfter(3, 2)
+		w.runFor(2 * rescueLimit)
+		if w.model.fork() == 0 {
+			wrong = fmt.Errorf("three of seven reach the anchor and each other, and it says: %s", g.leader().life.View().Stalled)
+		}
+	})
+	openbug.Expect(t, wrong)
 }
 
 // Every member gets a disk from before the loss. Until the validators hold the rescue, the roll call needs the lost half.

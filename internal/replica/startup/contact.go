@@ -28,14 +28,23 @@ type contact struct {
 	cert                 *chain.Certificate
 	set                  chain.Hash
 	// quorumAt is the last look at which it was in touch with a quorum, or 0 if there is none since it started or slept.
-	quorumAt chain.Time
-	cutOff   bool
+	// majorityAt is the same for over half of the stake.
+	quorumAt, majorityAt chain.Time
+	cutOff               bool
 	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a restart.
 	tooFewVoted chain.Time
 }
 
 // since is the start of the time in which a peer must have been heard.
 func (c *contact) since() chain.Time { return c.looks[0] }
+
+// ageOf returns how long before the last look an earlier one was.
+func (c *contact) ageOf(look chain.Time) time.Duration {
+	if look == 0 {
+		return unknown
+	}
+	return c.looks[silentLooks].Sub(look)
+}
 
 // steady reports that this node has not itself been stalled, which would explain why peers heard nothing.
 func (c *contact) steady() bool {
@@ -64,7 +73,9 @@ func (m *Machine) stepContact(v *View) {
 		c.certified = v.Now
 	}
 	if m.reachesAQuorum(v, allWell) {
-		c.quorumAt = v.Now
+		c.quorumAt, c.majorityAt = v.Now, v.Now
+	} else if !v.Follows && m.reachesAMajority(v) {
+		c.majorityAt = v.Now
 	}
 	// A new set needs time to be linked. A starting node has had that time once it has heard a quorum, and may lose it before it is ready.
 	if !c.cutOff && ((!m.readiness.caughtUp && c.quorumAt == 0) || v.Set.Hash() != c.set) {
@@ -100,6 +111,14 @@ func (m *Machine) reachesAQuorum(v *View, allWell bool) bool {
 	}
 	c := &m.contact
 	return allWell || m.inTouch(v, v.Set) || (c.certified > c.since() && !c.cutOff)
+}
+
+// reachesAMajority gives a tie to the side that has the set's first validator.
+func (m *Machine) reachesAMajority(v *View) bool {
+	apart, _ := m.apart(v, v.Set)
+	near, first := v.Set.Voting()-apart, v.Set.Voters()[0].Key
+	p := m.peers[first]
+	return near > apart || (near == apart && (first == m.cfg.Self || (p != nil && p.heard > m.contact.since() && v.Now.Sub(p.deaf) >= deafFor)))
 }
 
 // level reports that the node is near the chain's head. Only statuses that came

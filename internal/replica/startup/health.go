@@ -25,6 +25,8 @@ const (
 type Health struct {
 	// Apart is how long it has been out of touch with a quorum. A standby counts the key that it would take.
 	Apart time.Duration
+	// Outnumbered is the same for over half of the stake, which only one side of a split can have.
+	Outnumbered time.Duration
 	// Behind is how long it has known that a quorum is past a block which it has not announced.
 	Behind time.Duration
 	// Stuck is the age of the oldest job that a vote may have to wait for.
@@ -35,6 +37,9 @@ type Health struct {
 
 // Works reports that the node's own disk and ledger would let it vote.
 func (h Health) Works() bool { return h.Stuck < failingAfter }
+
+// Able reports that the anchor may count on the node, should it have to go on without a quorum.
+func (h Health) Able() bool { return h.Works() && h.Outnumbered == 0 }
 
 // KeepsLease leaves out a wait for the survey or the guard, since a standby would have the same wait.
 func (h Health) KeepsLease() bool {
@@ -53,10 +58,8 @@ func (h Health) mayBeRescuedFrom() bool { return h.Apart > 0 && h.Unanchored >= 
 func (m *Machine) Health() Health { return m.health }
 
 func (m *Machine) measure(v *View) Health {
-	h := Health{Apart: unknown, Behind: m.behind(v), Stuck: v.Stuck, Unanchored: unknown}
-	if c := &m.contact; c.quorumAt > 0 {
-		h.Apart = c.looks[silentLooks].Sub(c.quorumAt)
-	}
+	c := &m.contact
+	h := Health{Apart: c.ageOf(c.quorumAt), Outnumbered: c.ageOf(c.majorityAt), Behind: m.behind(v), Stuck: v.Stuck, Unanchored: unknown}
 	if v.Fresh {
 		h.Unanchored = v.Now.Sub(max(v.AnchorAnswered, m.readiness.freshAt))
 	}

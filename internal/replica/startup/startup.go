@@ -199,7 +199,7 @@ func New(cfg Config, record signer.Record) *Machine {
 	m := &Machine{
 		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
 		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
-		survey: survey{challenge: cfg.Challenge}, health: Health{Apart: unknown, Unanchored: unknown},
+		survey: survey{challenge: cfg.Challenge}, health: Health{Apart: unknown, Outnumbered: unknown, Unanchored: unknown},
 	}
 	m.Renewals = &Renewals{Machine: m, missed: missed{failed: map[chain.Key]bool{}}}
 	m.marks.LostData = m.marks.LostData || m.marks.Recovering
