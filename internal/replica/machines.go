@@ -270,7 +270,7 @@ func (r *Replica) startUpConfig() startup.Config {
 		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signing.Signer.Rebooted(),
 		Leased: r.cfg.Lease != nil, SignerDown: r.signing.Down, Confirmed: r.signing.Confirmed,
 		SetAt: r.basis.Anchor.SetAt, SettledAt: r.basis.SettledAt, Linked: r.Ready.Surveyed, Unstarted: r.basis.Unstarted,
-		Closed:      func() bool { return r.basis.Anchor.Closing() != nil },
+		Closing:     r.basis.Anchor.Closing,
 		Listed:      func() chain.Hash { return r.basis.Anchor.ListedRecord(r.basis.Self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.basis.Anchor.AwaitsStart(r.basis.Self, record) },
 		SavedStart:  func(key chain.Key) chain.Hash { return r.anchorLog.SavedStart(key, r.signing.MayAcknowledge()) },

@@ -15,7 +15,7 @@ import (
 // closingNotice is how long a standstill lasts before it is more than the outage that other warnings tell of.
 const closingNotice = 10 * time.Minute
 
-// getWorth answers while the node is not ready, since on a closed chain it never will be. The anchor checks the proof.
+// getWorth answers while the node is not ready, since one that starts without the anchor never will be. The anchor checks the proof.
 func (pr *prover) getWorth(c *call) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -27,7 +28,8 @@ type rig struct {
 	// listed, once set, is the only record that the anchor lets the key sign by.
 	listed chain.Hash
 	// stuck keeps the round from ending.
-	stuck bool
+	stuck   bool
+	closing *anchor.Closing
 }
 
 func newRig(t *testing.T, marks signer.Marks) *rig {
@@ -44,7 +46,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 		BlockInterval: func() time.Duration { return time.Second }, Epoch: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
 		SetAt:     func(cursor uint64) *chain.Set { return r.sets[cursor] },
 		SettledAt: func(chain.Fork) chain.Height { return 5 },
-		Closed:    func() bool { return false }, SignerDown: func() bool { return false },
+		Closing:   func() *anchor.Closing { return r.closing }, SignerDown: func() bool { return false },
 		Confirmed:   func() bool { return true },
 		Unstarted:   func() bool { return r.unstarted },
 		Listed:      func() chain.Hash { return r.listed },

@@ -32,7 +32,7 @@ type guard struct {
 // On a closed chain, a commit would give receipts that can never be final.
 func (m *Machine) MaySign(fork chain.Fork, height chain.Height, last chain.Position) bool {
 	passed := last.Fork > fork || (last.Fork == fork && last.Height > height)
-	return m.confirmed(fork, height) && !passed && !m.cfg.Closed()
+	return m.confirmed(fork, height) && !passed && m.cfg.Closing() == nil
 }
 
 // SitsOut reports whether signatures that are known to be lost bar the node from a height.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -111,5 +112,19 @@ func TestANodeThatHasSleptIsUnreadyBeforeItsNextStep(t *testing.T) {
 	r := running(t)
 	if r.Paused(); r.State().Ready {
 		t.Error("it says that it is ready")
+	}
+}
+
+func TestANodeWithAClosedChainsLastBlockIsCurrent(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		r := newRig(t, signer.Marks{})
+		r.closing, r.Final = &anchor.Closing{Block: chain.Header{Height: 10}}, 9
+		r.Follows, r.CompletesQuorum = follows, func() bool { return false }
+		r.pass(time.Minute, wire.Message{})
+		r.expect(waiting)
+		r.Final = 10
+		r.expect(ready)
+		r.Fresh = false // a restored anchor may have opened it again
+		r.expect(waiting)
 	}
 }

@@ -54,6 +54,12 @@ func (m *Machine) isReady(v *View) bool {
 	return m.readiness.caughtUp && m.health.Behind < levelWithin
 }
 
+// holdsAllThereIs needs no quorum's word, which nobody gives once the chain has closed.
+func (m *Machine) holdsAllThereIs(v *View) bool {
+	closing := m.cfg.Closing()
+	return closing != nil && v.Fresh && v.Final >= closing.Block.Height && v.LedgerLevel
+}
+
 // blocksLacked returns how many the node has yet to announce, or 0 if no more than slack.
 func (m *Machine) blocksLacked(v *View, slack chain.Height) chain.Height {
 	lacked := m.honestLead(v, v.Published, slack)
@@ -122,7 +128,7 @@ func (r *readiness) levelWith(s *wire.Status, fork chain.Fork, own chain.Height)
 // Waiting says what keeps the node from being ready or voting, once the anchor's log is fresh.
 func (m *Machine) Waiting(v *View) string {
 	switch {
-	case m.cfg.Closed():
+	case m.cfg.Closing() != nil:
 		return "nothing, since the chain has closed for good"
 	case !m.health.Works():
 		return "its disk or its ledger, which has not finished a job for seconds"

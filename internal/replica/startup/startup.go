@@ -36,8 +36,8 @@ type Config struct {
 	// Confirmed is as in signer.Queue.
 	Confirmed func() bool
 
-	// Closed reports that the anchor has closed the chain.
-	Closed func() bool
+	// Closing returns the anchor's, or nil while the chain is open.
+	Closing func() *anchor.Closing
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set
 	// SettledAt returns the height up to which a fork's blocks follow from the anchor's log, and need no certificate.
@@ -289,6 +289,9 @@ func (m *Machine) Publish(v *View) {
 		Ready:  m.isReady(v),
 		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self) && m.health.Works(),
 		CutOff: m.contact.cutOff || stranded,
+	}
+	if m.holdsAllThereIs(v) {
+		m.state.Ready, m.state.CutOff = true, false
 	}
 	m.state.AllWait = !m.state.Ready && m.contact.tooFewVoted > m.contact.since()
 	if m.state.Ready && (m.state.Voting || !v.Set.Has(m.cfg.Self)) {
