@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,5 +46,19 @@ func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(dir, "volume/home/keys/later.toml")); err != nil && strings.Contains(manifest, "anchor") {
 			t.Errorf("a member whose volume was lost lacks the anchor's later key: %v", err)
 		}
+	}
+}
+
+// Kubernetes refuses to evict a pod that has two budgets.
+func TestOneBudgetCountsNodesAndSigners(t *testing.T) {
+	selected := strings.Split(find(t, "kubernetes/nodes.yaml", `(?s)kind: PodDisruptionBudget.*?selector: [^\n]*values: \[(.*?)\]`)[0], ", ")
+	for _, manifest := range []string{"kubernetes/nodes.yaml", "kubernetes/signers.yaml"} {
+		if app := find(t, manifest, `metadata: \{labels: \{app: (.*?)\}`)[0]; !slices.Contains(selected, app) {
+			t.Errorf("the budget selects %q, and not %s", selected, app)
+		}
+		find(t, manifest, `(readinessProbe)`)
+	}
+	if strings.Contains(string(must.Get(os.ReadFile("kubernetes/signers.yaml"))), "PodDisruptionBudget") {
+		t.Error("the signers have a second budget")
 	}
 }

@@ -21,7 +21,8 @@ kind: PodDisruptionBudget
 metadata: {name: kestrel}
 spec:
   maxUnavailable: 1
-  selector: {matchLabels: {app: kestrel}}
+  # A node stays ready without its signer, though it can't vote. So one budget counts both kinds of pod.
+  selector: {matchExpressions: [{key: app, operator: In, values: [kestrel, kestrel-signer]}]}
 ---
 apiVersion: apps/v1
 kind: StatefulSet

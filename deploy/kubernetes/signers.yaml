@@ -4,6 +4,7 @@ kind: Service
 metadata: {name: kestrel-signer}
 spec:
   clusterIP: None
+  publishNotReadyAddresses: true
   selector: {app: kestrel-signer}
   ports: [{name: calls, port: 7301}]
 ---
@@ -13,13 +14,6 @@ metadata: {name: kestrel-signer}
 spec:
   podSelector: {matchLabels: {app: kestrel-signer}}
   ingress: [{from: [{podSelector: {matchLabels: {app: kestrel}}}], ports: [{port: 7301}]}]
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: kestrel-signer}
-spec:
-  maxUnavailable: 1
-  selector: {matchLabels: {app: kestrel-signer}}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -50,6 +44,8 @@ spec:
         - name: signer
           image: kestrel
           args: [signer, --home, /volume/home]
+          # The budget in nodes.yaml goes by this, so it gives the node time to come back to its signer.
+          readinessProbe: {tcpSocket: {port: 7301}, initialDelaySeconds: 30}
           resources: {requests: {cpu: 250m, memory: 256Mi}, limits: {memory: 256Mi}}
           volumeMounts: [{name: volume, mountPath: /volume}, {name: memory, mountPath: /dev/shm}]
       volumes:
