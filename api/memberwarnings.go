@@ -17,6 +17,7 @@ const (
 	DiskLow           MemberWarning = "disk_low"
 	CertificateEnding MemberWarning = "certificate_ending"
 	KeysUnreadable    MemberWarning = "keys_unreadable"
+	FilesRefused      MemberWarning = "files_refused"
 )
 
 var memberWarnings = map[MemberWarning]string{
@@ -26,6 +27,7 @@ var memberWarnings = map[MemberWarning]string{
 	DiskLow:           "has little room left on its disk, and will exit once that is full",
 	CertificateEnding: "has had no renewal in time, and new callers will refuse it once its certificate ends",
 	KeysUnreadable:    "can't read all of the folder keys in its home, so it could not sign by a new key",
+	FilesRefused:      "can't use its changed API keys or TLS files, so it goes by the earlier ones, and may not start again",
 }
 
 // MemberWarnings lists them all.

@@ -143,6 +143,12 @@ groups:
         annotations:
           summary: A certificate is in the last tenth of its life, or has ended.
           runbook: docs/runbook.md#a-certificate-is-ending
+      - alert: KestrelFilesRefused
+        expr: kestrel_anchor_warning{code="files_refused"} == 1 or kestrel_warning{code="files_refused"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A server can't use its changed API keys or TLS files, and may not start again.
+          runbook: docs/runbook.md#a-changed-file-is-refused
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

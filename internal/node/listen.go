@@ -43,7 +43,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	n.closers = append(n.closers, func() error { door.Close(); return nil })
-	n.gate, n.certificate = door.Gate, door.Certificate
+	n.gate, n.certificate, n.refusedFiles = door.Gate, door.Certificate, door.RefusedFiles
 	n.gate.Doubt()
 	web := httpapi.NewLoop(config.Limits.APIConnections, door, n.log)
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})

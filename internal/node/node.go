@@ -44,15 +44,16 @@ type node struct {
 	retired  *remote.Retirements
 	log      *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
-	tasks       *errgroup.Group
-	loaded      chan struct{}
-	metrics     *metricSet
-	front       *front
-	contact     *httpapi.Contact
-	signing     signing
-	reader      *reader
-	gate        intake.Gate
-	certificate func() intake.Certificate
+	tasks        *errgroup.Group
+	loaded       chan struct{}
+	metrics      *metricSet
+	front        *front
+	contact      *httpapi.Contact
+	signing      signing
+	reader       *reader
+	gate         intake.Gate
+	certificate  func() intake.Certificate
+	refusedFiles func() error
 	// A hidden node has no listener for peers, and only an address to dial from.
 	peers    net.Listener
 	dialFrom net.Addr
@@ -181,7 +182,7 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
-		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(), Certificate: n.certificate,
+		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(), Certificate: n.certificate, RefusedFiles: n.refusedFiles,
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: n.verifier,
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   apiLimits(n.home.Config.Limits),

@@ -65,6 +65,7 @@ func (s *server) inspect() (report inspection, causes map[api.MemberWarning]erro
 			causes[api.DiskLow] = fmt.Errorf("%d MB of %d are free", report.room.Free/1e6, report.room.Size/1e6)
 		}
 	}
+	causes[api.FilesRefused] = s.cfg.Door.RefusedFiles()
 	certificate := s.cfg.Door.Certificate()
 	if report.CertificateEnds = certificate.Ends; certificate.Overdue {
 		causes[api.CertificateEnding] = fmt.Errorf("it ends at %s", time.UnixMilli(int64(certificate.Ends)).UTC().Format(time.RFC3339))

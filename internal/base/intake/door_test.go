@@ -167,8 +167,12 @@ func TestABadFileNeverReplacesAGoodOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := openDoorway(t, NeedAll)
+			must.Pass(t, d.server.RefusedFiles())
 			spoil(d)
 			time.Sleep(3 * rereadEvery)
+			if d.server.RefusedFiles() == nil {
+				t.Error("the door does not say that it has refused a file")
+			}
 			if got := d.get(d.as(d.shop, "/v1/status")); got != "the key shop" {
 				t.Error(got)
 			}

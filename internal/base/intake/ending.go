@@ -30,7 +30,7 @@ func (d Door) Certificate() Certificate {
 	if !ok {
 		return Certificate{}
 	}
-	return ending(secure.current(), secure.opened, time.Now())
+	return ending(secure.current.Load(), secure.opened, time.Now())
 }
 
 // ending goes by the leaf's issuer if that ends first, and no further, as checkDates does.

@@ -36,7 +36,7 @@ type Gate struct{ *gate }
 
 type gate struct {
 	need   Need
-	keys   func() *keyFile
+	keys   *rereading[keyFile]
 	own    *apikey.Ring
 	memory apikey.Memory
 	log    *slog.Logger
@@ -81,7 +81,7 @@ func OpenGate(ctx context.Context, need Need, path string, revoked apikey.Memory
 
 // find returns nil for a secret that is unknown or revoked.
 func (g Gate) find(secret string) *apikey.Key {
-	key := g.keys().Find(secret)
+	key := g.keys.Load().Find(secret)
 	if logged := g.logged.Load(); key == nil || (logged != nil && slices.Contains(*logged, key.Mark())) {
 		return g.own.Find(secret)
 	}

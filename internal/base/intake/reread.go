@@ -30,32 +30,53 @@ func read(paths []string) (r reading) {
 	return r
 }
 
+// A rereading is the value that some files last gave. It touches no disk, so a disk that hangs holds up no call.
+type rereading[T any] struct {
+	atomic.Pointer[T]
+	refusal atomic.Pointer[error]
+}
+
+// refused says why the files as they are now have not replaced the value.
+func (r *rereading[T]) refused() error { return *r.refusal.Load() }
+
 // reread parses some files now, and whenever they change until ctx ends. Parse is given the value in force, or nil at
-// first, and that stays for as long as it refuses the change. The result touches no disk, so a disk that hangs holds up no call.
-func reread[T any](ctx context.Context, log *slog.Logger, parse func(files reading, inForce *T) (*T, error), paths ...string) (current func() *T, err error) {
-	var value atomic.Pointer[T]
-	last := read(paths)
+// first, and that stays for as long as it refuses the change.
+func reread[T any](ctx context.Context, log *slog.Logger, parse func(files reading, inForce *T) (*T, error), paths ...string) (*rereading[T], error) {
+	value, last := new(rereading[T]), read(paths)
 	first, err := parse(last, nil)
 	if err != nil {
 		return nil, err
 	}
 	value.Store(first)
+	value.refusal.Store(new(error))
 	go func() {
-		for refused := false; wait.For(ctx, rereadEvery) == nil; {
+		for wait.For(ctx, rereadEvery) == nil {
 			now := read(paths)
 			changed := !slices.EqualFunc(now.contents, last.contents, bytes.Equal)
-			if !changed && !refused {
+			if !changed && value.refused() == nil {
 				continue
 			}
 			next, err := parse(now, value.Load())
-			last, refused = now, err != nil
-			if !refused {
+			last = now
+			if err == nil {
 				value.Store(next)
 				log.Info("reread changed files", "files", paths)
 			} else if changed {
 				log.Warn("changed files can't be used, so their last contents stay in force", "files", paths, "error", err)
 			}
+			value.refusal.Store(&err)
 		}
 	}()
-	return value.Load, nil
+	return value, nil
+}
+
+// RefusedFiles says why the door goes by earlier contents of its keys or its certificate. A new start might fail on them.
+func (d Door) RefusedFiles() (err error) {
+	if d.Gate.gate != nil {
+		err = d.Gate.keys.refused()
+	}
+	if secure, ok := d.Secure.(tlsListener); ok {
+		err = errors.Join(err, secure.current.refused())
+	}
+	return err
 }

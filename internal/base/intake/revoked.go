@@ -39,7 +39,7 @@ func (g Gate) Follow(ctx context.Context, r Registry) {
 	}
 	var lackedSince, postAt time.Time
 	for remembered := -1; ctx.Err() == nil; {
-		pause, file := rereadEvery, g.keys()
+		pause, file := rereadEvery, g.keys.Load()
 		logged, err := r.Revoked(ctx)
 		if err != nil && !file.isEmpty {
 			pause = doubtCheck

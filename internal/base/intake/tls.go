@@ -29,7 +29,7 @@ func ListenTLS(ctx context.Context, address, certificate, key string, log *slog.
 		return nil, err
 	}
 	return tlsListener{listener, current, time.Now(), &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
 		NextProtos:     []string{"h2", "http/1.1"},
 	}}, nil
 }
@@ -104,7 +104,7 @@ func hostsOf(pair *tls.Certificate) []string {
 
 type tlsListener struct {
 	net.Listener
-	current func() *tls.Certificate
+	current *rereading[tls.Certificate]
 	opened  time.Time
 	config  *tls.Config
 }

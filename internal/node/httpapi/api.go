@@ -56,6 +56,8 @@ type Config struct {
 	Verifier    chain.Verifier
 	// Certificate, unless it is nil, describes the one that the API serves.
 	Certificate func() intake.Certificate
+	// RefusedFiles, unless it is nil, is as in intake.Door.
+	RefusedFiles func() error
 	// Sentries are the only peers of a hidden node, and empty for any other.
 	Sentries []chain.Key
 	// Accounts opens the file of opening balances. It may be nil.

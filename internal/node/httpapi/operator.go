@@ -100,6 +100,7 @@ type Overview struct {
 	// CertificateEnds is 0 unless the API serves TLS.
 	CertificateEnds    chain.Time `json:"certificate_ends,omitempty"`
 	certificateOverdue bool
+	refusedFiles       error
 	Archive            *ArchiveStatus `json:"archive,omitempty"`
 	Warnings           []Warning      `json:"warnings"`
 }
@@ -139,6 +140,9 @@ func (con *console) overview(ctx context.Context) (Overview, error) {
 	if con.Certificate != nil {
 		c := con.Certificate()
 		o.CertificateEnds, o.certificateOverdue = c.Ends, c.Overdue
+	}
+	if con.RefusedFiles != nil {
+		o.refusedFiles = con.RefusedFiles()
 	}
 	o.KeyRetired = con.Contact.KeyRetired()
 	o.Release, o.OtherRelease = release.Version(), con.Contact.otherRelease.Load()

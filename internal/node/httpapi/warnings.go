@@ -183,6 +183,7 @@ func (o *Overview) judgeNode(v verdict) {
 		"The ledger takes %d MB, and the node may use only %d MB. Give it more memory, since it opens no accounts once that runs short.", o.Memory.Ledger/1e6, o.Memory.Limit/1e6)
 	v.warn(o.certificateOverdue, "certificate_ending", "The API's certificate ends at %s, and has not been renewed. Clients that connect after that will refuse it.",
 		time.UnixMilli(int64(o.CertificateEnds)).UTC().Format(time.RFC3339))
+	v.warn(o.refusedFiles != nil, "files_refused", "The node can't use its changed API keys or TLS files, so it goes by the earlier ones, and may not start again. Its log has the cause.")
 	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. The node starts afresh to rebuild it. Check its disk.")
 	v.warn(o.LastFailure != 0 && !o.older(o.LastFailure, failureMemory), "reads_failing",
 		"The node answered a call with 500, %s ago. Its log has the cause.", o.since(o.LastFailure))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +82,7 @@ func TestWarnings(t *testing.T) {
 		"an archive that trails":          {func(o *Overview, _ voters) { o.Archive, o.FinalHeight = &ArchiveStatus{}, 2000 }, "archive_behind"},
 		"an archive with a gap":           {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Missing: 1} }, "archive_incomplete"},
 		"a large ledger":                  {func(o *Overview, _ voters) { o.Memory = MemoryStatus{Ledger: 15.1e9, Limit: 16 << 30} }, "memory_low"},
+		"a file that it can't reread":     {func(o *Overview, _ voters) { o.refusedFiles = os.ErrNotExist }, "files_refused"},
 		"a certificate near its end":      {func(o *Overview, _ voters) { o.certificateOverdue = true }, "certificate_ending"},
 		"a stranded validator":            {func(_ *Overview, set voters) { set[1].Stranded = true }, "no_quorum"},
 		"an archive that is long away":    {func(o *Overview, _ voters) { o.Disk.ArchiveAwaited = true }, "archive_awaited"},
