@@ -107,10 +107,13 @@ func TestTheLeaseGoesToTheSideOfASplitThatItGivesAQuorum(t *testing.T) {
 	})
 }
 
+// The chain stands meanwhile, so the anchor's log does not show the node that it is behind.
 func TestANodeThatNeverHadLinksGivesTheLeaseBack(t *testing.T) {
 	t.Parallel()
 	play(t, 3, withPairs(4, 1), func(w *world) {
 		active, standby := w.pairOfFirst()
+		w.nodes[3].kill()
+		w.commitBlocks(3)
 		w.untilHealed(w.cut([]*node{standby}, false, true))
 		active.kill()
 		w.within(2*time.Second, "the standby takes over", func() bool { return !standby.standsBy() })
