@@ -37,6 +37,6 @@ The mark above was the end of the archive's newest span, so [it leapt over a gap
 | Give a gap up once a quorum lacks its first batch | A follower hears few validators, and a gap whose first batch is gone may be mostly there. |
 | List every gap | A node's history is one stretch up to the head, so the newest gap decides. A list would only let it prune sooner during a fill. |
 
-A node that has part of a gap, but no link to the archive, holds until its room is used and its history has moved past the gap.
+An archive with a gap visits the validators one at a time, until each has said that it lacks it, since its upstreams may all be new. A follower or a hidden validator that has part of a gap, but no link to the archive, holds until its room is used and its history has moved past the gap.
 
 [The hold also ended all at once](bugs/an-absent-archive-is-given-up-after-14-hours.md). Now only the excess goes, and an archive is forgotten once it has lost more than the node has left. So a retired archive costs the whole room for twice the time that it takes to fill.

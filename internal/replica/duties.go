@@ -109,7 +109,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Links.Config = links.Config{
 		Basis: r.basis, Copy: r.anchorLog, Start: r.start, Net: r.net, Tree: r.Tree, CatchUp: r.catchUp, Height: &r.Height,
-		Permit: &r.Permit, Orphans: &r.Orphans, Ready: &r.Ready,
+		Permit: &r.Permit, Orphans: &r.Orphans, Ready: &r.Ready, Peers: r.Peers, Archived: cfg.Archived,
 	}
 	r.Courier.Config = courier.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread,

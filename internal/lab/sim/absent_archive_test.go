@@ -68,7 +68,7 @@ func TestNodesKeepTheGapOfAnArchiveThatHasSkipped(t *testing.T) {
 				archive, validators := w.nodes[5], w.nodes[:4]
 				w.awaitTree(commitLimit)
 				w.runFor(20 * time.Second)
-				archive.archive.guardians, archive.archive.fillsNothing = validators, true
+				archive.archive.guardians, archive.archive.refused = validators, w.nodes
 				taken := archive.archive.top()
 				archive.kill()
 				w.runFor(time.Minute)
@@ -77,13 +77,32 @@ func TestNodesKeepTheGapOfAnArchiveThatHasSkipped(t *testing.T) {
 				w.runFor(30 * time.Second)
 				after, _ := archive.archive.unbroken()
 				w.expect(after > taken, "the archive has no gap")
-				archive.archive.fillsNothing = false
+				archive.archive.refused = nil
 				w.within(2*time.Minute, "the gap is filled, and then pruned", func() bool {
 					return !slices.ContainsFunc(validators, func(n *node) bool { return firstKept(n) <= after })
 				})
 			})
 		})
 	}
+}
+
+func TestAnArchiveFindsTheOneValidatorThatHasItsGap(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { withArchive(p); p.spares = 1 }, func(w *world) {
+		archive, validators := w.nodes[7], w.nodes[:7]
+		w.awaitTree(commitLimit)
+		w.runFor(10 * time.Second)
+		holder := validators[slices.IndexFunc(validators, func(n *node) bool { return archive.process.links[n.index] == nil })]
+		archive.archive.refused = w.nodesWhere(func(n *node) bool { return n != holder })
+		archive.archive.has[archive.archive.top()] = false // newer than its last mark
+		w.within(7*time.Minute, "the gap is filled", func() bool {
+			after, _ := archive.archive.unbroken()
+			return after == 0
+		})
+		w.within(time.Minute, "the visit ends", func() bool {
+			return archive.process.links[holder.index] == nil || archive.process.replica.Tree.IsUpstream(holder.id)
+		})
+	})
 }
 
 func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {

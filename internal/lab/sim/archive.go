@@ -10,8 +10,9 @@ type archive struct {
 	// has is by Seq, and ends at the newest.
 	has []bool
 	// guardians know of it and have room, so they may prune nothing that it lacks.
-	guardians    []*node
-	fillsNothing bool
+	guardians []*node
+	// refused are the nodes that it fills nothing from.
+	refused []*node
 }
 
 func (a *archive) top() uint64 { return uint64(len(a.has) - 1) }
@@ -44,7 +45,7 @@ func (p *process) openArchive() (func() uint64, func() (after, through uint64)) 
 func (p *process) fillArchive() {
 	p.later(time.Second, p.fillArchive)
 	for _, peer := range append(slices.Clone(p.links), p) {
-		if peer != nil && peer.alive() && !p.archive.fillsNothing {
+		if peer != nil && peer.alive() && !slices.Contains(p.archive.refused, peer.node) {
 			p.archive.take(peer.watch.oldest.Tip.Seq, min(peer.watch.final.Tip.Seq, p.archive.top()))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/height"
 	"harbor.example/kestrel/internal/replica/network"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
@@ -21,6 +22,7 @@ type Config struct {
 	*basis.Basis
 	Copy    *anchorcopy.Copy
 	Start   *startup.Machine
+	Peers   *peers.Table
 	Net     *network.Network
 	Tree    *follow.Tree
 	CatchUp *catchup.Machine
@@ -29,12 +31,16 @@ type Config struct {
 	Permit  *permit.Permit
 	Orphans *orphans.Orphans
 	Ready   *ready.Watch
+
+	// Archived is as in replica.Config.
+	Archived func() (after, through uint64)
 }
 
 // A Keeper steps the tree and the network.
 type Keeper struct {
 	Config
 	candidates candidates
+	search     gapSearch
 }
 
 // Step brings the links into line with the anchor's log and the chain.
@@ -42,7 +48,7 @@ func (k *Keeper) Step() {
 	k.Net.Want(k.linkedSets(), k.Orphans.Book.Holders())
 	k.lookAtTree()
 	k.Tree.Step()
-	k.Net.Link(k.Tree.InMesh(), k.Tree.Links())
+	k.Net.Link(k.Tree.InMesh(), append(k.Tree.Links(), k.visit()...))
 }
 
 // linkedSets are the set that pending registrations would bring, the present one, and those that hold the ledger or what a reset would need.
