@@ -186,6 +186,22 @@ func TestALoneValidatorServesAgainThoughBothCopiesOfALogAreHarmed(t *testing.T) 
 }
 
 // The first start after a pruning must not take that for a hole, and a later one must fetch no further back.
+func TestALoneValidatorThatHasLostItsLogEndsARollCall(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"deleted", "first byte", "zeros"} {
+		playWithGroup(t, 1, 1, func(p *plan) { loneValidator(p); keepsAllHistory(p) }, func(w *world, g *anchorGroup) {
+			n := w.nodes[0]
+			w.within(time.Minute, "it takes a snapshot", func() bool { return n.process.store.NewestSnapshot() > 0 })
+			n.kill()
+			n.harmFiles(harm, func(name string) bool { return strings.HasPrefix(name, "anchor-") })
+			g.restartAll()
+			n.start()
+			w.within(commitLimit, "the anchor signs, after the harm "+harm, g.signs)
+			w.finalizeBlock()
+		})
+	}
+}
+
 func TestAPrunedNodeFetchesJustTheHistoryThatItHad(t *testing.T) {
 	t.Parallel()
 	play(t, 4, func(p *plan) { keepsAllHistory(p); p.mayPrune = func() uint64 { return 12 } }, func(w *world) {

@@ -113,6 +113,9 @@ func (c *Copy) Damage() []error { return slices.Concat(c.mended, c.passedOver) }
 // LostToDamage reports that the damage left Open no entry.
 func (c *Copy) LostToDamage() bool { return c.lostToDamage }
 
+// ShowsLoss reports that the log is empty, or that Open has passed over damage.
+func (c *Copy) ShowsLoss() bool { return c.log.Len() == 0 || len(c.passedOver) > 0 }
+
 // Log returns the live log, for reading only.
 func (c *Copy) Log() *anchor.Log { return c.log }
 
