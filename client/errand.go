@@ -127,7 +127,7 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 			}
 		}
 		if e.order.paysFeesInForce {
-			if seen.rules, err = e.client.rulesIn(ctx, turn.Node, seen); err != nil {
+			if seen.rules, err = e.rulesFor(ctx, turn.Node, seen); err != nil {
 				return finding{}, err
 			}
 		}
@@ -148,6 +148,15 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 	return finding{outcome, seen}, nodes.Halt(verdict)
 }
 
+// rulesFor gives a proposal the dearest fees that are announced for its life, since it can't be signed anew.
+func (e *errand) rulesFor(ctx context.Context, node string, seen *sight) (chain.LedgerRules, error) {
+	if e.order.opens == 0 && len(e.keys) >= seen.signers(e.order.envelope.Payer).Need {
+		return e.client.rulesIn(ctx, node, seen)
+	}
+	rules, err := e.client.Rules(ctx)
+	return rules.dearestBy(chain.Time(1000 * (max(seen.Second, e.order.opens) + tx.MaxLife))), nodes.Plain(err)
+}
+
 func (e *errand) note(open Outcome, seen *sight) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -162,14 +171,16 @@ func (e *errand) note(open Outcome, seen *sight) {
 	}
 }
 
-// sign keeps the last signing, unless a node has found that spent and has a newer proof.
+// sign keeps the last signing, unless a node has found that spent and has a newer proof, or a proof shows that the fees have passed its limit.
 func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, error) {
 	e.signing <- struct{}{}
 	defer func() { <-e.signing }()
 	if err := ctx.Err(); err != nil { // another attempt may have ended the call
 		return nil, err
 	}
-	if e.refusal != nil || e.signed != nil && (!renew || e.signed.Envelope().Since > seen.Second) {
+	// A node that holds such a signing only says that it waits.
+	isPricedOut := e.signed != nil && e.order.paysFeesInForce && mostFee(seen.rules, e.signed, e.steps) > e.signed.Envelope().MaxFee
+	if e.refusal != nil || e.signed != nil && !isPricedOut && (!renew || e.signed.Envelope().Since > seen.Second) {
 		return e.signed, nodes.Halt(e.refusal)
 	}
 	draft, err := e.draftOn(ctx, seen)

@@ -34,11 +34,28 @@ func (r Rules) MostFee(by chain.Time, opens bool) uint64 {
 	}
 	most := r.InForce.Charge(result)
 	for i, change := range r.ToCome {
-		if repaired := i+1 < len(r.ToCome) && r.ToCome[i+1].Date == change.Date; change.Date <= by && !repaired {
+		if r.holdsBy(i, by) {
 			most = max(most, change.Rules.Charge(result))
 		}
 	}
 	return most
+}
+
+// dearestBy returns those in force, with the highest of each fee that holds by some time.
+func (r Rules) dearestBy(by chain.Time) chain.LedgerRules {
+	dearest := r.InForce
+	for i, change := range r.ToCome {
+		if r.holdsBy(i, by) {
+			dearest.Fee, dearest.OpeningFee = max(dearest.Fee, change.Rules.Fee), max(dearest.OpeningFee, change.Rules.OpeningFee)
+		}
+	}
+	return dearest
+}
+
+// holdsBy reports that a change has begun by some time, and that no other with its date repairs it.
+func (r Rules) holdsBy(change int, by chain.Time) bool {
+	date := r.ToCome[change].Date
+	return date <= by && (change+1 == len(r.ToCome) || r.ToCome[change+1].Date != date)
 }
 
 // Rules returns the ledger's rules, and the changes that are to come.

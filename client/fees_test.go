@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,13 +97,20 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 func TestAWalletSignsAnewWhenTheFeesRiseAndAProposalDoesNotPayThem(t *testing.T) {
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	// A node that took a signing before the rise says of it only that it waits.
+	holding := through(t, net.URLs[0], func(path string, body []byte) []byte {
+		if path == "/v1/transactions" && bytes.Contains(body, []byte(tx.RefusedMaxFee)) {
+			return []byte(`{"status": "pending", "reason": "not_yet"}`)
+		}
+		return body
+	})
 	c, key := net.Client(), devnettest.Wallet(0)
 	order := client.Order{Key: "rent", To: devnettest.Wallet(1).Public(), Amount: 10}
 	_, err := c.WalletAt(client.Access{Account: key.Public()}).Pay(net.Context, order, client.Final)
 	unsigned, _ := errors.AsType[*client.Unsigned](err)
 	must.Pass(t, unsigned.Proposal.Approve(net.Context, client.Held(key)))
 
-	wallet, signedFor := c.Wallet(key), []uint64{}
+	wallet, signedFor := net.Client(holding).Wallet(key), []uint64{}
 	wallet.Sending = func(signed *tx.Signed) {
 		if signedFor = append(signedFor, signed.Envelope().MaxFee); len(signedFor) == 1 {
 			net.ChangeRules(chain.Settings{"fee": "5"})
@@ -114,5 +122,21 @@ func TestAWalletSignsAnewWhenTheFeesRiseAndAProposalDoesNotPayThem(t *testing.T)
 	}
 	if o, err := wallet.Pay(net.Context, order, client.Final); err != nil || o.State != client.Paid || !slices.Equal(signedFor, []uint64{1, 5}) {
 		t.Errorf("it is %s, after signings for %v: %v", o.State, signedFor, err)
+	}
+}
+
+func TestAProposalAllowsForAnAnnouncedFee(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{1}})
+	net.EnactRules(chain.Settings{"fee": "5"}, 2*time.Hour)
+	c := net.Client()
+	devnettest.Eventually(t, "the announcement", func() bool { return len(must.Get(c.Rules(net.Context)).ToCome) > 0 })
+	for later, want := range map[time.Duration]uint64{time.Hour: 1, 3 * time.Hour: 5} {
+		wallet := c.WalletAt(client.Access{Account: devnettest.Wallet(0).Public()})
+		wallet.At = time.Now().Add(later)
+		_, err := wallet.Pay(net.Context, client.Order{Key: "rent", To: devnettest.Wallet(1).Public(), Amount: 10}, client.Final)
+		if unsigned, _ := errors.AsType[*client.Unsigned](err); unsigned == nil || unsigned.Proposal.Envelope().MaxFee != want {
+			t.Errorf("in %s it allows another fee than %d: %v", later, want, err)
+		}
 	}
 }

@@ -121,6 +121,15 @@ func (c *walletGrantMakeCommand) Run(ctx context.Context) error {
 			return err
 		}
 		outcome, err := p.Amend(ctx, client.Change{Name: c.Name, Grant: &g, End: c.End})
+		if errors.Is(err, client.ErrKeyReused) && c.Signers == nil { // the payee may have had another controller at the first run
+			made, _, unproven := p.nodes.Grant(ctx, p.Address(), c.Name)
+			if unproven != nil && !errors.Is(unproven, client.ErrNoGrant) {
+				return unproven
+			} else if made.Payee == g.Payee && made.Amount == g.Amount && made.Period == g.Period && made.End == g.End {
+				outcome.State, outcome.Earlier = client.Paid, true
+				return c.reportDone(outcome, fmt.Sprintf("The grant %q was made earlier, for %s.", outcome.Key, client.DescribeKeyholders(made.Keyholders)))
+			}
+		}
 		if errors.Is(err, client.ErrKeyReused) {
 			return fmt.Errorf("%w\nA grant's name serves once, also after it has ended, so choose another", err)
 		} else if err != nil {

@@ -142,13 +142,14 @@ func (p *payer) noteOf(id string, placed *moment) (_ *note, noted bool, _ error)
 	return &note{ID: id, Placed: given(placed).Time}, false, err
 }
 
-// noteBeyondID returns one that says more than the ledger can: which request has an ID, or what a payee's order has paid.
+// noteBeyondID returns one that says more than the ledger can: which request has an ID, or what the key has paid under a grant.
 func (p *payer) noteBeyondID(id string, unfinished []*note) (found *note, _ error) {
 	paid, _ := p.record.notes(singleNotes) // they are only a help
 	for _, n := range slices.Concat(paid, unfinished) {
-		if n.Name == "" && n.ID == id && n.Space == (chain.Key{}) {
+		isGrantees := n.ID == id && n.isLasting() && (n.Space != chain.Key{} || n.Grant != "" && n.Key == p.record.key)
+		if n.Name == "" && n.ID == id && !isGrantees {
 			return nil, nil
-		} else if n.Name != id && (n.ID != id || n.Space == chain.Key{}) {
+		} else if n.Name != id && !isGrantees {
 			continue
 		} else if found != nil && found.ID != n.ID {
 			return nil, fmt.Errorf("this wallet has paid several requests with the ID %q; give the link of the one that you mean", id)
@@ -183,7 +184,7 @@ func (p *payer) look(ctx context.Context, n *note) (client.Outcome, error) {
 	}
 	outcome, err := p.lookIn(ctx, n, chain.Key{})
 	if err == nil && outcome.State != client.Unpaid {
-		err = p.checkNoMerchant(ctx, n, payee)
+		err = p.checkNoMerchant(ctx, n)
 	} else if err == nil && n.isLasting() {
 		err = p.checkNoGrant(ctx, *n)
 	}
@@ -235,26 +236,31 @@ func adviseOnTerms(err error) error {
 
 var errOwnOrder = errors.New("the account has used the ID for an order of its own")
 
-// checkNoMerchant keeps a merchant from taking the account's own order for a pull with the same ID.
-func (p *payer) checkNoMerchant(ctx context.Context, n *note, payee chain.Key) error {
-	if payee == (chain.Key{}) {
+// checkNoMerchant keeps a merchant from taking the account's own order for a pull with the same ID. The customer can end any
+// grant, so it takes every key for a merchant's that can't sign the account's own orders.
+func (p *payer) checkNoMerchant(ctx context.Context, n *note) error {
+	key, namesGrant := p.record.key, p.access.Grant != "" || p.access.Payee != chain.Key{}
+	if !namesGrant && (key == chain.Key{} || key == p.Address() || p.signsWithOthers) {
 		return nil
-	}
-	isMerchant := p.access.Grant != "" || p.access.Payee == payee
-	if !isMerchant {
+	} else if !namesGrant {
 		view, err := p.nodes.Records(ctx, p.Address())
-		if err != nil {
+		if err != nil || signsOwnOrders(view, keyholderOf(key)) {
 			return err
 		}
-		grants, _ := view.Grants() // Records has checked them
-		for _, g := range grants {
-			isMerchant = isMerchant || g.Payee == payee
+	}
+	return fmt.Errorf("%w, which says nothing of a pull or a capture under %q.\nTo look that order up, give --account and no --grant, --payee or key, as with --key none", errOwnOrder, n.ID)
+}
+
+// signsOwnOrders takes a view that Records has checked.
+func signsOwnOrders(view *tx.View, key tx.Keyholder) bool {
+	settings, _ := view.Settings()
+	grants, _ := view.Grants()
+	for _, g := range grants {
+		if g.Payee == (chain.Key{}) && slices.Contains(g.Keyholders.Keys, key) {
+			return true
 		}
 	}
-	if isMerchant {
-		return fmt.Errorf("%w, and no pull or capture for %s has paid under %q", errOwnOrder, keys.FormatAddress(payee), n.ID)
-	}
-	return nil
+	return slices.Contains(settings.Controller.Keys, key)
 }
 
 // cancelOrder signs in the order's space, since in any other it would stop nothing.

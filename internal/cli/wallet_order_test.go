@@ -67,6 +67,19 @@ func TestEveryPayingCommandIsNotedAndCanBeCancelled(t *testing.T) {
 		s.says("wallet pay " + payee + " 1 --id bill-3")
 		s.fails("wallet show bill-3"+who, "an order of its own")
 		s.says("wallet show bill-3 --grant music"+who, "not paid so far")
+		s.says("wallet grant end music")
+		for _, flags := range []string{"", " --grant music", " --grant music --key none"} {
+			s.fails("wallet show bill-3"+who+flags, "an order of its own")
+		}
+		s.says("wallet show bill-3"+who+" --key none", "PAID")
+	})
+	run("a hot key finds its own payment, also after its grant", func(t *testing.T, s shell, payee string) {
+		s.says("wallet grant make hot --limit 50 --period 1d --signers " + s.newKey("hot.toml"))
+		who := " --key hot.toml --account " + keys.FormatAddress(s.key().Public())
+		s.says("wallet pay " + payee + " 5 --id bill-1 --grant hot" + who)
+		s.says("wallet show bill-1 --no-record"+who, "PAID")
+		s.says("wallet grant end hot")
+		s.says("wallet show bill-1 --grant hot"+who, "PAID")
 	})
 	run("an order that a hot key has left open is cancelled by its key", func(t *testing.T, s shell, payee string) {
 		hot, who := s.newKey("hot.toml"), " --account "+keys.FormatAddress(s.key().Public())+" --grant hot --key hot.toml --no-record"
@@ -102,7 +115,10 @@ func TestAReplacedKeyGetsNothingByDefault(t *testing.T) {
 	run("no withdrawal, and no grant", func(t *testing.T, s shell, _ string) {
 		own, next, rider := keys.FormatAddress(s.key().Public()), s.newKey("next.toml"), s.newKey("rider.toml")
 		s.says("wallet pay " + rider + " 100")
+		earlier := "wallet grant make gym --limit 50 --period 1d --key rider.toml --payee " + own
+		s.says(earlier)
 		s.says("wallet control --cosigner next.toml --signers " + next)
+		s.says(earlier, "made earlier, for "+own)
 		s.fails("wallet withdraw 5 --id out --cosigner next.toml", "with --to")
 		s.fails("wallet withdraw 5 --id out --cosigner next.toml --force", "with --to")
 		s.says("wallet grant make music --limit 50 --period 1d --key rider.toml --payee " + own)

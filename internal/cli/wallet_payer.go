@@ -29,6 +29,8 @@ type payer struct {
 	nodes  *client.Client
 	record record
 	access client.Access
+	// signsWithOthers says that other keys than the wallet's own are to sign.
+	signsWithOthers bool
 	// walletIn returns a like wallet whose orders lie in some space.
 	walletIn func(space chain.Key) *client.Wallet
 }
@@ -86,7 +88,7 @@ func (f *signerFlags) usePayer(ctx context.Context, signs bool, run func(context
 		}
 		own, _ := f.public() // a command with --account may have no key
 		notes, access := record{dir, nodes.ChainID(), account, own, f.who(), f.payee}, client.Access{Account: account, Grant: f.Grant, Payee: f.payee}
-		return f.propose(run(ctx, &payer{walletIn(f.payee), nodes, notes, access, walletIn}))
+		return f.propose(run(ctx, &payer{walletIn(f.payee), nodes, notes, access, f.Unsigned != "" || f.Cosigner != nil, walletIn}))
 	})
 }
 

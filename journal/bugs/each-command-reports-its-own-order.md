@@ -6,7 +6,7 @@
 
 **Cause.** Only `pay` and `withdraw` kept a note or gave advice, and lookups knew only the account's own space and plain transfers.
 
-**Fix.** One function, `payer.deliver`, notes, sends and reports for all five commands. A note has the order's space, grant, terms and shown name. With no note, `show` and `cancel` find the space from the grant, or look in each. A wallet with a grant takes a capture for its order, and any but a payee's takes a withdrawal.
+**Fix.** One function, `payer.deliver`, notes, sends and reports for all five commands. A note has the order's space, grant, terms and shown name. With no note, `show` and `cancel` find the space from the grant, or look in each. Our first fix called a grant's name paid, and knew a merchant only by a grant that stood, which a tester's customer ended. Now the account's own order is shown only to a key that can sign such orders, or to no key. A wallet with a grant takes a capture for its order, and any but a payee's takes a withdrawal.
 
 **Cost.** `show` and `cancel` of an ID with no note make up to three lookups.
 

@@ -11,9 +11,9 @@ import { type Look, look, proveRecords, type Question, routeOfGrants } from "./l
 import type { Node } from "./node.js";
 import { type Key, Proposal } from "./proposal.js";
 import { haveEnded, lackOfRights, overLimit, rightsIn } from "./rights.js";
-import { feeInForce, rulesIn } from "./rules.js";
+import { dearestBy, feeInForce, presentRules, rulesIn } from "./rules.js";
 import { send, Upload } from "./sending.js";
-import { type Hex, max, min } from "./shapes.js";
+import { type Hex, type LedgerRules, max, min } from "./shapes.js";
 import { Draft, orderKeyOf, type Steps, type Transaction } from "./transaction.js";
 import { quoted } from "./words.js";
 
@@ -59,7 +59,7 @@ export class Errand {
   #checking: Promise<unknown> | undefined;
   #searching: Promise<void> | undefined;
   /** The latest signing, which all nodes get until one says that it can't enter. */
-  #signing: { hash: Hex; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
+  #signing: { hash: Hex; maxFee: bigint; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
   #sent = false;
   #latest: Look | undefined;
   /** Some node has no final account of the payer, which may never have been paid. */
@@ -137,7 +137,7 @@ export class Errand {
     );
   }
 
-  async #look(visit: Visit, task?: Pick<Task, "steps" | "onlyEnds" | "approved">): Promise<Look> {
+  async #look(visit: Visit, task?: Pick<Task, "steps"> & Partial<Task>): Promise<Look> {
     const { name } = this.question;
     const seen = await look(this.chain, visit, this.question).catch((error: unknown) => {
       this.#lacksAccount ||= hasCode(error, "no_proof");
@@ -148,7 +148,7 @@ export class Errand {
       if (task.onlyEnds && haveEnded(task.steps, seen.records)) return { ...seen, state: "paid" };
       const { sponsor } = name;
       if (sponsor) seen.sponsor = await proveRecords(this.chain, visit, sponsor.account, routeOfGrants(sponsor.grant));
-      if (!task.approved) seen.rules = await rulesIn(this.chain, visit, seen);
+      if (!task.approved) seen.rules = await this.#rulesFor(visit, seen, task.keys);
       seen.bar = lackOfRights(this.question, task.steps, seen) ?? (task.approved && this.#outdated(task.approved, seen));
       this.#latest = seen;
     }
@@ -159,6 +159,14 @@ export class Errand {
     if (seen.bar || makesGrant) await this.#checkRecent(seen, visit.signal);
     if (!seen.bar) return seen;
     throw new Halted("the order can't go on", { cause: seen.bar });
+  }
+
+  /** A proposal gets the dearest fees that are announced for its life, since it can't be signed anew. */
+  async #rulesFor(visit: Visit, seen: Look, keys: Key[] | undefined): Promise<LedgerRules> {
+    const since = max(seen.records.second, this.question.opens ?? 0n);
+    const { keyholders, expiry } = rightsIn(this.question, seen, since);
+    if (!this.question.opens && (!keys || keys.length >= (keyholders?.need ?? 1))) return rulesIn(this.chain, visit, seen);
+    return dearestBy(await presentRules(this.chain, visit.signal), new Date(1000 * Number(expiry)));
   }
 
   #outdated({ envelope, draft }: Proposal, seen: Look): Error | undefined {
@@ -232,9 +240,10 @@ export class Errand {
       const proposal = task.approved ?? (await this.#propose(seen, task).catch(halt));
       // The keyholders may have changed since an older proof.
       if (!proposal.isWithin(task.keys)) await this.#checkRecent(seen, signal);
-      const { hash } = proposal.draft;
-      if (!this.#signing || (this.#signing.isSpent && this.#signing.hash !== hash))
-        this.#signing = { hash, all: signAll(proposal), isSpent: false };
+      const [{ hash }, { maxFee }, last] = [proposal.draft, proposal.envelope, this.#signing];
+      // A node that holds a signing whose limit the fees have passed only says that it waits.
+      if (!last || (last.isSpent && last.hash !== hash) || maxFee > last.maxFee)
+        this.#signing = { hash, maxFee, all: signAll(proposal), isSpent: false };
     }
     return (await this.#signing?.all.catch(halt)) ?? [];
   }

@@ -47,9 +47,17 @@ export const charge = (rules: LedgerRules, opens = false) => rules.fee + (opens 
 
 /** Returns the most that a payment can be charged if it enters a batch by some time. opens says that its payee has no account. */
 export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bigint =>
-  toCome
-    .filter(({ date }, i) => date <= by.getTime() && toCome[i + 1]?.date !== date)
-    .reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
+  holdingBy(toCome, by).reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
+
+const holdingBy = (toCome: Change[], by: Date) =>
+  toCome.filter(({ date }, i) => date <= by.getTime() && toCome[i + 1]?.date !== date);
+
+/** Returns the rules in force, with the highest of each fee that holds by some time. */
+export function dearestBy({ inForce, toCome }: Rules, by: Date): LedgerRules {
+  const dearest = (fee: "fee" | "opening_fee") =>
+    holdingBy(toCome, by).reduce((most, { rules }) => max(most, rules[fee]), inForce[fee]);
+  return { ...inForce, fee: dearest("fee"), opening_fee: dearest("opening_fee") };
+}
 
 function bodyHash({ number, date, rules: r }: Change): Hex {
   const packed = (bytes: number, ...numbers: bigint[]) => {

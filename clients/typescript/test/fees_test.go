@@ -36,5 +36,11 @@ func TestAWalletSignsForTheFeesInForce(t *testing.T) {
 	net.ChangeRules(chain.Settings{"fee": "5", "opening_fee": "100"})
 	p.await(`client.rules().then((r) => r.inForce.fee === 5n)`)
 	p.want(signsFor, "205")
+	// A node that took a signing before the rise says of it only that it waits.
+	p.get(`window.unpatched = fetch, window.fetch = (...call) => unpatched(...call).then((answer) =>
+		answer.status === 422 ? new Response('{"status": "pending", "reason": "not_yet"}', {headers: answer.headers}) : answer)`)
 	p.want(`(risen(), paying)`+status, "final")
+	net.EnactRules(chain.Settings{"fee": "9"}, 2*time.Hour)
+	p.await(`client.rules().then((r) => r.toCome.length > 0)`)
+	p.want(`wallet.draft({key: "a", to: bob, amount: 1n}, {at: new Date(Date.now() + 3 * 3_600_000)}).then(({draft}) => draft.envelope.maxFee)`, "209")
 }
