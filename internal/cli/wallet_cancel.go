@@ -91,10 +91,11 @@ func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isP
 func (c *cancel) run(ctx context.Context, p *payer) {
 	var outcome client.Outcome
 	var line client.PayrollOutcome
-	if !c.isPayroll {
+	_, isKey := client.KeyIn(c.ID) // it says nothing of the payroll's name, also after --name
+	if c.isPayroll = c.isPayroll && (!isKey || c.Rows != nil); !c.isPayroll {
 		outcome, c.err = p.cancelOrder(ctx, c.note)
 	}
-	if _, isKey := client.KeyIn(c.ID); c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0 && !isKey) {
+	if c.isPayroll || (c.err == nil && rowsBeforeCancel(outcome) > 0 && !isKey) {
 		line, c.err = p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
 		outcome = line.Order()
 	}

@@ -90,7 +90,7 @@ func TestEveryPayingCommandIsNotedAndCanBeCancelled(t *testing.T) {
 		key := strings.Fields(s.says("wallet pending", "holds 2"))[0]
 		s.says("wallet cancel "+key+" --unsigned cancel.json", "lacks a signature")
 		s.says("wallet sign cancel.json --dry-run")
-		s.fails("wallet cancel "+key, "CANCELLED, after up to 1,000 rows")
+		s.fails("wallet cancel --name "+key, "CANCELLED, after up to 1,000 rows")
 		s.says("wallet grant list", "reserved 0")
 		s.fails("wallet cancel "+key, "open no more")
 	})
