@@ -108,11 +108,16 @@ func (c *claimants) die(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Closing.Within.Duration, fmt.Errorf("the chain did not close within %s", c.Closing.Within))
 	defer cancel()
 	began, late := time.Now(), api.Deposit{ID: "late", To: claimant("late").Public(), Amount: lateDeposit}
-	if err := until(ctx, func() bool { _, err := c.anchor.client.Deposit(ctx, c.plan.Token, late); return err == nil }); err != nil {
+	confirmed := false
+	if err := until(ctx, func() bool {
+		_, err := c.anchor.client.Deposit(ctx, c.plan.Token, late)
+		confirmed = err == nil
+		return confirmed || ask(c.anchor, (*anchor.Log).Closed) != nil
+	}); err != nil {
 		return err
 	}
-	if err := until(ctx, func() bool { return ask(c.anchor, (*anchor.Log).Closed) != nil }); err != nil {
-		return err
+	if confirmed {
+		return errors.New("the anchor confirmed a deposit that no quorum had saved")
 	}
 	c.say(fmt.Sprintf("The chain closed after %.0f s.", time.Since(began).Seconds()))
 	return nil
