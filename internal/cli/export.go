@@ -72,7 +72,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	err = job.Run(ctx)
 	switch refusal, _ := errors.AsType[*client.Refusal](err); {
 	case refusal != nil && refusal.Code == api.CodeGone:
-		return printable(fmt.Errorf("no node has the postings after %s; name an archive with --node, or begin a new export with --from now: %w", job.Sink.Place().Next, err))
+		return printable(fmt.Errorf("no node has the postings after %s; name an archive with --node, or begin a new export elsewhere with --from now: %w", job.Sink.Place().Next, err))
 	case errors.Is(err, export.ErrStopped) && c.Once:
 		return errors.New("stopped before the end; run the same command again to go on")
 	case err != nil && !errors.Is(err, export.ErrStopped):

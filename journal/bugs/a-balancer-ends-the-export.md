@@ -6,8 +6,8 @@
 
 **Cause.** A URL was asked again after a 410 only if the call could not be held.
 
-**Fix.** It is asked again after any 410. The feed also warns if its only idle node is behind the others' history, and proves a batch from the nearest anchored tip if an archive's gap lies before the newest.
+**Fix.** It is asked again after any 410, in TypeScript too, which had never asked twice. The feed also warns if its only idle node is behind the others' history, and proves a batch from the nearest anchored tip if an archive's gap lies before the newest.
 
 **Cost.** None.
 
-**Test.** `TestTheFeedIsWholeWhateverLiesBeforeTheArchive` and `TestAFeedWarnsIfItsOnlyIdleNodeIsBehind`. The gap before the newest tip has no test.
+**Test.** `TestTheFeedIsWholeWhateverLiesBeforeTheArchive` and `TestAFeedWarnsIfItsOnlyIdleNodeIsBehind`, and "a balancer is asked until its archive answers" in `readers.ts`. The gap before the newest tip has no test.

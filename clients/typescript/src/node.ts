@@ -25,6 +25,7 @@ export const cutOff = "it is cut off from the validators, so what it knows may b
 const unauthorized = 401;
 const tooManyRequests = 429;
 const longestRestMs = 30_000;
+const mostTries = 64;
 
 const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
 
@@ -38,6 +39,8 @@ export class Node {
   readonly turns = new Turns("process" in globalThis ? Number.POSITIVE_INFINITY : 3);
   /** What it last called itself. */
   #name: string | undefined;
+  /** How often it may yet be asked again for what is pruned. That has no end once its URL has led to several nodes. */
+  #probes = 24;
   /** When it last gave its time, by performance.now(). */
   datedAt = Number.NEGATIVE_INFINITY;
   /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
@@ -122,8 +125,21 @@ export class Node {
     );
   }
 
-  /** Returns an answer whose body is unread, if it is a success. */
+  /** Returns an answer whose body is unread, if it is a success. What is pruned is asked for again, since a balancer may also lead to an archive. */
   async open(path: string, signal: AbortSignal, body?: Body, mayBeHeld = false): Promise<{ response: Response; covers: Covers }> {
+    for (let tries = 1, end = performance.now() + this.patienceMs / 2; ; tries++) {
+      const named = this.#name;
+      try {
+        return await this.#openOnce(path, signal, body, mayBeHeld);
+      } catch (error) {
+        if (!(error instanceof Refusal && error.code === "gone" && error.firstHeight > 1n)) throw error;
+        if (named && named !== this.#name) this.#probes = Number.POSITIVE_INFINITY;
+        if (this.#probes-- <= 0 || tries >= mostTries || performance.now() > end) throw error;
+      }
+    }
+  }
+
+  async #openOnce(path: string, signal: AbortSignal, body: Body | undefined, mayBeHeld: boolean) {
     const busy = this.#busy.get(!!body);
     if (busy && performance.now() < busy.until) throw busy.refusal;
     const response = await this.patience.watch(this.url, this.#request(path, signal, body), mayBeHeld || !!body);

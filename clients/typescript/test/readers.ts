@@ -99,6 +99,25 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
     for (const [name, lie] of Object.entries(lies)) ensure(await fails(lie()), `${name} was believed`);
   },
 
+  async "a balancer is asked until its archive answers, and a single node only at first"(signal) {
+    const callsFor = async (names: string[]) => {
+      const [node, gone] = [mockNode(() => [], 0), JSON.stringify({ error: { code: "gone", message: "pruned" } })];
+      let [calls, found] = [0, 0];
+      const fetch = async () => {
+        const name = names[calls++ % names.length] ?? "";
+        const [status, covers] = name === "archive" ? [200, "first=1"] : [410, "first=9"];
+        const said = { "Kestrel-Covers": headers["Kestrel-Covers"].replace("first=1", covers), "Kestrel-Node": name };
+        return new Response(status === 200 ? "[]" : gone, { status, headers: said });
+      };
+      Object.assign(globalThis, { fetch });
+      Object.defineProperty(node, "patienceMs", { value: 60_000 });
+      for (let i = 0; i < 20; i++) found += Number(!(await fails(node.ask("/", Anything, signal))));
+      return `${found} in ${calls}`;
+    };
+    const got = `${await callsFor(["a", "b", "archive"])}, ${await callsFor(["a"])}`;
+    ensure(got === "20 in 60, 0 in 44", got);
+  },
+
   async "a gateway's 429 is obeyed"(signal) {
     const node = mockNode(() => [], 0);
     let calls = 0;
