@@ -31,6 +31,8 @@ func (w *Wallet) PayPayroll(ctx context.Context, p Payroll) (PayrollOutcome, err
 	outcome, err := e.carryOut(ctx)
 	if errors.Is(err, ErrKeyReused) || errors.Is(err, ErrOld) {
 		return PayrollOutcome{Name: s.id}, err
+	} else if errors.Is(err, ErrCancelled) { // perhaps by its date, which leaves no record
+		outcome.State = Cancelled
 	}
 	whole, untold := w.withCorrections(ctx, &p, s, outcome, false)
 	return whole, errors.Join(err, untold)

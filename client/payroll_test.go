@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -196,6 +197,21 @@ func TestOneCancelEndsAPayroll(t *testing.T) {
 			w.hasPaidRows(paidRows(p, o))
 		})
 	}
+	tell(t, "though it was given as a dated order's, and the table has forgotten it", func(w *world) {
+		p := payrollOf("wages", 5)
+		p.Placed = w.clock()
+		w.cancels(w.device(), Order{Key: p.Name, Placed: p.Placed}, Cancelled)
+		w.crowd()
+		if o := w.runs(w.device(), p, ErrCancelled); o.State != Cancelled {
+			w.Errorf("it is %s", o.State)
+		}
+		w.with(w.prune)
+		w.runs(w.device("a", "b"), p, ErrCancelled) // they keep the table's old spans
+		for i, placed := range []time.Time{p.Placed.Add(-time.Second), w.clock().Add(day)} {
+			w.runs(w.device("a", "archive"), Payroll{Name: fmt.Sprint("bonus ", i), Placed: placed, Rows: payrollOf("", 6).Rows}, nil)
+		}
+		w.hasPaid(6, 6)
+	}, smallTable)
 	tell(t, "while it runs, from a device that has no sheet", func(w *world) {
 		w.with(func() { w.mostAtOnce = 1 })
 		time.AfterFunc(blockTime/2, func() {
@@ -241,7 +257,7 @@ func TestTheRestOfACorrectedPayrollPaysOnce(t *testing.T) {
 		refuses(w, p.corrected(), ErrCorrected)
 		w.hasPaidRows(again.Rows)
 		o := w.runs(w.device(), p, ErrCancelled)
-		if !slices.Equal(paidRows(p, o), p.Rows[1:]) || !slices.Equal(o.Corrections, []string{"wages/rest", "wages/rest/rest"}) || o.Correcting {
+		if !slices.Equal(paidRows(p, o), p.Rows[1:]) || !slices.Equal(o.Corrections, []string{"wages/rest", "wages/rest/rest"}) || !o.Correcting {
 			w.Errorf("the first sheet is told of %d rows, the corrections %q, and %t", len(paidRows(p, o)), o.Corrections, o.Correcting)
 		}
 	})

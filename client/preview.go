@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/tx"
 )
@@ -65,6 +66,13 @@ func (w *Wallet) Preview(ctx context.Context, p Payroll) (*Preview, error) {
 }
 
 func (w *Wallet) preview(ctx context.Context, payroll *Payroll, s *sheet, found finding) (*Preview, error) {
+	if found.State == Unpaid {
+		if cancelled, err := w.isCancelledByDate(ctx, s, found.seen); err != nil {
+			return nil, err
+		} else if cancelled {
+			found.State = Cancelled
+		}
+	}
 	outcome, err := w.withCorrections(ctx, payroll, s, found.Outcome, false)
 	if err != nil {
 		return nil, err
@@ -92,4 +100,24 @@ func (w *Wallet) preview(ctx context.Context, payroll *Payroll, s *sheet, found 
 	account, err := w.client.Account(ctx, w.Address())
 	p.Balance = max(p.Balance, account.Committed.Balance)
 	return p, err
+}
+
+// isCancelledByDate looks for the cancel of an order with a payroll's name and date. Another device can't tell that it is a payroll's,
+// and the ledger holds the payroll off only while it has that cancel's stamp.
+func (w *Wallet) isCancelledByDate(ctx context.Context, s *sheet, seen *sight) (bool, error) {
+	placed := s.envelope.Placed
+	if placed == 0 || placed > seen.Second {
+		return false, nil
+	}
+	dated, err := named(w.base, s.id, time.Unix(int64(placed), 0))
+	if err != nil {
+		return false, err
+	}
+	found, err := w.client.show(ctx, dated)
+	if errors.Is(err, ErrOld) || errors.Is(err, ErrKeyReused) { // neither hides a cancel
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("can't tell whether the payroll was cancelled by its date: %w", err)
+	}
+	return found.State == Cancelled, nil
 }

@@ -95,8 +95,7 @@ func (w *Wallet) withCorrections(ctx context.Context, p *Payroll, s *sheet, o Ou
 	}
 	later, err := w.walk(ctx, s.id+RestSuffix, ends, hasBegun(last))
 	for _, part := range later {
-		// A correction first cancels the payroll before it, unless that has paid in full.
-		whole.Correcting = whole.Correcting || part.State == Open || part.State == Unpaid && last.State == tx.Cancelled && hasBegun(last)
+		whole.Correcting = whole.Correcting || part.State == Open || part.State == Unpaid && hasBegun(last)
 		if last = part.record; !part.HasBegun() {
 			continue
 		}

@@ -154,7 +154,7 @@ func (r *run) commands(s sighting) {
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
 		"wallet history {busiest} --final --limit 1000", "wallet history {busiest} --csv", "wallet pay {busiest} 1 --wait committed", "wallet pay {busiest} 1 --wait final",
-		"wallet address", "wallet pending", "wallet pay {busiest} 1 --id {id}", "wallet cancel unpaid-{id} --placed {now} --no-record",
+		"wallet address", "wallet pending", "wallet pay {busiest} 1 --id {id}", "wallet cancel unpaid-{id} --placed {now}",
 	} {
 		r.time("`"+line+"`", 5, func(i int) {
 			r.kestrel(strings.Fields(strings.NewReplacer("{new}", r.path(fmt.Sprint("key", i)), "{id}", s.payments[i].ID.String(),

@@ -68,11 +68,10 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	})
 }
 
-// find refuses an ID that may be mistyped, or a payroll's name that is given as a dated order's, since
-// its cancel would stop nothing and seem to have worked. One that a wallet made has a checksum.
+// find refuses an ID that may be mistyped, since its cancel would stop nothing and seem to have worked. One that a wallet made has a checksum.
 func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isPayroll bool) (*note, error) {
 	n, noted, err := p.noteOf(id, c.Placed)
-	if err != nil || noted || c.NoRecord || !client.DateOfID(id).IsZero() {
+	if err != nil || noted || c.NoRecord || (c.Placed != nil && !isPayroll) || !client.DateOfID(id).IsZero() {
 		return n, err
 	}
 	asked := *n
@@ -81,8 +80,8 @@ func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isP
 	}
 	outcome, err := p.look(ctx, &asked)
 	if err == nil && outcome.State == client.Unpaid {
-		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add --no-record.\n"+
-			"A payroll goes after --name, a checkout needs its link, and a single order needs its --placed if it has one", n.ID)
+		err = fmt.Errorf("neither this wallet nor the ledger has %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --no-record.\n"+
+			"A payroll goes after --name with --no-record, and a checkout needs its link", n.ID)
 	}
 	return n, err
 }

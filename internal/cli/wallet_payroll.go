@@ -158,10 +158,10 @@ func (r *payrollRun) finish(n *note, before []bool, outcome client.PayrollOutcom
 func (r *payrollRun) adviseOnCancelled(outcome client.PayrollOutcome, tally payrollTally, name string) error {
 	words := correctedBy(outcome.Corrections)
 	switch {
+	case tally.Paid == tally.Rows:
+		return fmt.Errorf("%s, and every row of this sheet has paid", words)
 	case outcome.Correcting:
 		return fmt.Errorf("%s. A correction may still pay %s; finish it with 'kestrel wallet rest', or stop it with: kestrel wallet cancel %s", words, counted(tally.Open, "row"), name)
-	case tally.Cancelled == 0:
-		return fmt.Errorf("%s, and every row of this sheet has paid", words)
 	case tally.Paid == 0 && r.corrected == nil:
 		return errors.New("no row has paid. To pay them after all, give the payroll a new --name")
 	}

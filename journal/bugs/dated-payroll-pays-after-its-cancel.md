@@ -4,10 +4,12 @@
 
 **How it showed.** `cancel wages --placed DATE` said `CANCELLED`, and the payroll paid once the table had forgotten that.
 
-**Cause.** The command took it for a single order, and a date switched off its guard against IDs that it has never seen. `pending` and its own advice both led there.
+**Cause.** The command took it for a single order, so only the cancel's stamp held the payroll off.
 
-**Fix.** The guard holds for dated IDs too, and says where a payroll's name goes. `pending` lists a payroll as `--name NAME`. Having each dated payroll search the table was rejected, since an old date would then need an archive.
+**Fix.** Before a dated payroll begins, both libraries look up the order with its name and date, and stop if that is cancelled. `pending` lists a payroll as `--name NAME`.
 
-**Cost.** Another device's dated order needs `--no-record`. With that flag and no `--name`, the command still cancels only a single order.
+**What failed.** The first fix had `cancel` refuse a dated ID that it had never seen. That stopped a documented way to cancel another device's single order, and a cancel that fails lets the order pay. It also left the bug for `--no-record`.
 
-**Test.** `TestAPayrollPaysOnlyWhatIsMeant`, in "another device's dated payroll is cancelled as a payroll".
+**Cost.** One more call. A payroll whose date is older than the nodes' history now needs an archive, as a single order does, or no date.
+
+**Test.** `TestOneCancelEndsAPayroll`, and TypeScript's `TestTheWalletsStories`.

@@ -1,7 +1,7 @@
 // A payroll's line is NAME, NAME/rest, NAME/rest/rest and so on. client/rest.go gives its two rules, which this file keeps too.
 
 import type { Chain } from "./chain.js";
-import { Corrected, NoOrder, OldOrder } from "./errors.js";
+import { Corrected, KeyReused, NoOrder, OldOrder } from "./errors.js";
 import type { Look } from "./look.js";
 import { checkKey, type Name } from "./order.js";
 import { type Payroll, type PayrollOutcome, paidRows, type Sheet } from "./payroll.js";
@@ -60,15 +60,22 @@ export async function withCorrections(
   if (!ends && (seen.state !== "cancelled" || !hasBegun(seen.record))) return whole;
   let last: Part = { ...seen, name: sheet.name };
   for (const part of await walk(hands, last, ends)) {
-    // A correction first cancels the payroll before it, unless that has paid in full.
-    whole.correcting ||=
-      part.state === "open" || (part.state === "unpaid" && last.state === "cancelled" && hasBegun(last.record));
+    whole.correcting ||= part.state === "open" || (part.state === "unpaid" && hasBegun(last.record));
     last = part;
     if (!hasBegun(part.record)) continue;
     whole.corrections.push(part.name.key);
     if (whole.paid.includes(false)) sheet.mark(whole.paid, await paidRows(hands.chain, part.name, part.record, hands.signal));
   }
   return whole;
+}
+
+/** Takes a payroll that has not begun for cancelled if an order with its name and date is. Only a stamp tells the ledger of that. */
+export async function heedingDate(hands: Hands, { spellings: _, ...name }: Name, seen: Look): Promise<Look> {
+  if (seen.state !== "unpaid" || !name.placed || name.placed > seen.records.second) return seen;
+  const dated = await hands
+    .see({ ...name, date: name.placed, placed: 0n })
+    .catch((error: unknown) => (error instanceof OldOrder || error instanceof KeyReused ? seen : Promise.reject(error)));
+  return dated.state === "cancelled" ? { ...seen, state: "cancelled" } : seen;
 }
 
 async function correctable(hands: Hands, name: Name, mustHaveBegun: boolean): Promise<Part> {

@@ -7,7 +7,7 @@ import { Cancelled, NoFunds, Refusal } from "./errors.js";
 import { type PaidOut, payOut } from "./escrow.js";
 import { force } from "./force.js";
 import { newSeed, type Signer } from "./key.js";
-import { type Hands, restOf, withCorrections } from "./line.js";
+import { type Hands, heedingDate, restOf, withCorrections } from "./line.js";
 import type { Look, Question } from "./look.js";
 import {
   checkWhole,
@@ -205,8 +205,9 @@ export class Wallet {
   /** Returns what a payroll has paid and would cost, and signs nothing. */
   async preview(payroll: Payroll, options: CallOptions = {}): Promise<Preview> {
     const [sheet, signal] = [this.#sheetOf(payroll), payrollSignal(payroll, options)];
-    const seen = await this.#errand(sheet, signal).see();
-    return sheet.preview(this.client.chain, seen, signal, await withCorrections(this.#hands({ signal }), sheet, seen, false));
+    const hands = this.#hands({ signal });
+    const seen = await heedingDate(hands, sheet.name, await this.#errand(sheet, signal).see());
+    return sheet.preview(this.client.chain, seen, signal, await withCorrections(hands, sheet, seen, false));
   }
 
   /** Pays every row of a payroll once, and waits until all are final. By default it tries for a minute, and 10 ms more for each row. */
@@ -214,6 +215,8 @@ export class Wallet {
     const [sheet, signal] = [this.#sheetOf(payroll), payrollSignal(payroll, options)];
     if (!sheet.rows.length) throw new RangeError("the payroll has no rows");
     const check = async (seen: Look) => {
+      if ((await heedingDate(this.#hands({ signal }), sheet.name, seen)).state === "cancelled")
+        throw new Cancelled(sheet.name.key);
       const { duplicates, needed, balance } = await sheet.preview(this.client.chain, seen, signal);
       if (duplicates.length && !payroll.payDuplicates && seen.state === "unpaid")
         throw new RangeError(

@@ -1,7 +1,7 @@
 // Stories of payrolls.
 
 import type * as kestrel from "../../src/index.js";
-import { briefly, fails, order, type Scene, type Stories, same, to } from "./scene.js";
+import { briefly, day, fails, order, type Scene, type Stories, same, to } from "./scene.js";
 import { txOf } from "./transactions.js";
 
 const sheet = (...amounts: number[]): kestrel.Payroll => ({
@@ -136,7 +136,7 @@ export const payrolls: Stories = {
     await fails(s.open().rest(corrected), /^Corrected.*"wages\/rest\/rest"/);
     same(await total(s), "4001");
     const { state, paid, corrections, correcting } = await s.open().preview(large());
-    same([state, count(paid), corrections, correcting], "cancelled,2500,wages/rest,wages/rest/rest,false");
+    same([state, count(paid), corrections, correcting], "cancelled,2500,wages/rest,wages/rest/rest,true");
   },
 
   async "a correction on its way pays nothing after a cancel of either name, however often it is repeated"(s) {
@@ -153,6 +153,18 @@ export const payrolls: Stories = {
       await fails(s.open().rest({ ...sheet(1, 5), name: `${name}/rest` }), /^NoOrder/);
     }
     await s.paid("1,0,1,0");
+  },
+
+  async "a dated payroll stays cancelled by an order's cancel with its name and date"(s) {
+    const payroll = { ...sheet(5), placed: s.placed };
+    await s.open().cancel({ key: "wages", placed: s.placed });
+    await s.later(2 * day);
+    same((await s.wallet.preview(payroll)).state, "cancelled");
+    await fails(s.wallet.payPayroll(payroll), /^Cancelled/);
+    await s.forget();
+    await fails(s.wallet.payPayroll(payroll), /^NeedsArchive/);
+    await s.wallet.payPayroll({ ...sheet(6), placed: new Date(s.time.now) });
+    await s.paid("0,6");
   },
 
   async "a correction that leaves no row stops an earlier one"(s) {
