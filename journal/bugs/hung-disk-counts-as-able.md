@@ -6,7 +6,7 @@
 
 **Cause.** Nothing asked whether the lanes that a vote waits for were moving.
 
-**Fix.** [Health](../health-as-one-value.md): a node whose oldest job of the disk or the ledger is 5 s old is unable, does not say that it votes, and offers its lease.
+**Fix.** [Health](../health-as-one-value.md): a node whose oldest job of the disk or the ledger is 5 s old is unable, does not say that it votes, and offers its lease. A disk that is too full for batches had the same fault, which the simulator showed. It makes a node unable and unfit for the lease too.
 
 **Cost.** A standby also replaces a holder whose ledger takes over 10 s for one job, if its own does not.
 

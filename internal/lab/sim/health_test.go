@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
 
@@ -49,8 +50,13 @@ func (w *world) hang(n *node, name jobs.Lane) (heal func()) {
 var handicaps = map[string]func(*world, *node) (heal func()){
 	"its disk hangs":   func(w *world, n *node) func() { return w.hang(n, jobs.Durable) },
 	"its ledger hangs": func(w *world, n *node) func() { return w.hang(n, jobs.Ledger) },
-	"its links fail":   func(w *world, n *node) func() { return w.cut([]*node{n}, false, true) },
-	"nobody hears it":  func(w *world, n *node) func() { return w.cut([]*node{n}, true, false) },
+	"its disk is full": func(_ *world, n *node) func() {
+		upkeep := n.process.replica.Upkeep
+		upkeep.SetDisk(replica.Disk{Size: 1 << 30})
+		return func() { upkeep.SetDisk(replica.Disk{Free: 1 << 30, Size: 1 << 30}) }
+	},
+	"its links fail":  func(w *world, n *node) func() { return w.cut([]*node{n}, false, true) },
+	"nobody hears it": func(w *world, n *node) func() { return w.cut([]*node{n}, true, false) },
 }
 
 func TestAValidatorThatCannotWorkSaysSoAndIsSuspended(t *testing.T) {

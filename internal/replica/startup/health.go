@@ -31,6 +31,8 @@ type Health struct {
 	Behind time.Duration
 	// Stuck is the age of the oldest job that a vote may have to wait for.
 	Stuck time.Duration
+	// Full says that it has no room for batches, and so can vote only for idle blocks.
+	Full bool
 	// Unanchored is how long the anchor has been silent.
 	Unanchored time.Duration
 }
@@ -39,16 +41,16 @@ type Health struct {
 func (h Health) Works() bool { return h.Stuck < failingAfter }
 
 // Able reports that the anchor may count on the node, should it have to go on without a quorum.
-func (h Health) Able() bool { return h.Works() && h.Outnumbered == 0 }
+func (h Health) Able() bool { return h.Works() && !h.Full && h.Outnumbered == 0 }
 
 // KeepsLease leaves out a wait for the survey or the guard, since a standby would have the same wait.
 func (h Health) KeepsLease() bool {
-	return h.Apart == 0 && max(h.Behind, h.Stuck) < failingAfter && h.Unanchored != unknown
+	return h.Apart == 0 && !h.Full && max(h.Behind, h.Stuck) < failingAfter && h.Unanchored != unknown
 }
 
 // ClaimsLease reports that a standby would do the validator's work.
 func (h Health) ClaimsLease() bool {
-	return h.Apart == 0 && max(h.Behind, h.Stuck) < levelWithin && h.Unanchored < anchorLostAfter
+	return h.Apart == 0 && !h.Full && max(h.Behind, h.Stuck) < levelWithin && h.Unanchored < anchorLostAfter
 }
 
 // mayBeRescuedFrom goes by the anchor's silence alone for its long wait, as the anchor does. Commits in that time put no rescue off.
@@ -59,7 +61,7 @@ func (m *Machine) Health() Health { return m.health }
 
 func (m *Machine) measure(v *View) Health {
 	c := &m.contact
-	h := Health{Apart: c.ageOf(c.quorumAt), Outnumbered: c.ageOf(c.majorityAt), Behind: m.behind(v), Stuck: v.Stuck, Unanchored: unknown}
+	h := Health{Apart: c.ageOf(c.quorumAt), Outnumbered: c.ageOf(c.majorityAt), Behind: m.behind(v), Stuck: v.Stuck, Full: v.Full, Unanchored: unknown}
 	if v.Fresh {
 		h.Unanchored = v.Now.Sub(max(v.AnchorAnswered, m.readiness.freshAt))
 	}

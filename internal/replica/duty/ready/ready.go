@@ -23,6 +23,7 @@ import (
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/startup"
+	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
 // Config is all that the package may touch.
@@ -41,6 +42,7 @@ type Config struct {
 	Spread    spread.Machines
 	CatchUp   *catchup.Machine
 	Ledger    *headstate.Machine
+	Upkeep    *upkeep.Machine
 
 	Height   *height.Current
 	Progress *progress.Meter
