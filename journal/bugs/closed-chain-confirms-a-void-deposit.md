@@ -9,3 +9,5 @@
 **Fix.** A deposit that the closing lists as unsettled gets `chain_closed`, with words that point to the payouts. The manual now describes those refunds. Crediting the payee in its payout was not taken, since the payee may have no account to prove.
 
 **Test.** `TestAClosedChainConfirmsNoDepositThatItPaysBack`.
+
+The refusal is sealed like the other last words, or the command would repeat the call until its timeout. The scenario `closed-chain` demands that.

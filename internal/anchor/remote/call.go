@@ -25,7 +25,7 @@ import (
 var rulings = []api.Code{
 	api.CodeBadRequest, api.CodeTooLarge, api.CodeGone, api.CodeUnauthorized, api.CodeBadRegistration, api.CodeWrongNonce,
 	api.CodeBadProof, api.CodeWrongFork, api.CodeProofsHeld, api.CodeOtherHistory, api.CodeAheadOfLog,
-	api.CodeBadDeposit, api.CodeDepositConflict, api.CodeDepositTooOld, api.CodeEscrowClosed,
+	api.CodeBadDeposit, api.CodeDepositConflict, api.CodeDepositTooOld, api.CodeEscrowClosed, api.CodeChainClosed,
 }
 
 // IsRuling reports that a refusal is one of those.

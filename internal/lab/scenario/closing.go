@@ -119,6 +119,13 @@ func (c *claimants) die(ctx context.Context) error {
 	if confirmed {
 		return errors.New("the anchor confirmed a deposit that no quorum had saved")
 	}
+	if err := until(ctx, func() bool {
+		_, err := c.anchor.client.Deposit(ctx, c.plan.Token, late)
+		refusal, refused := errors.AsType[*api.Error](err)
+		return refused && refusal.Code == api.CodeChainClosed
+	}); err != nil {
+		return fmt.Errorf("a repeat of the late deposit is not told of the closing: %w", err)
+	}
 	c.say(fmt.Sprintf("The chain closed after %.0f s.", time.Since(began).Seconds()))
 	return nil
 }
