@@ -13,7 +13,7 @@ import (
 // Any other tx.Refusal that ends a call is wrapped in the same way as ErrFunds.
 var (
 	ErrFunds         error = tx.RefusedFunds
-	ErrNotSwitchedOn       = errors.New("the chain takes no transactions until protocol 8 is switched on; upgrade it first, and pay with the last release meanwhile")
+	ErrNotSwitchedOn       = errors.New("the chain takes no transactions until protocol 8 is switched on; upgrade it first, and pay with the release 3a79a525 meanwhile")
 )
 
 // ErrFuture refuses an order whose date has not come.

@@ -7,7 +7,7 @@ import (
 
 const seeMigrate = "run 'kestrel wallet migrate' once, after which no payment is held"
 
-// removedFromWallet has the step to take for each word that the last release's wallet commands took.
+// removedFromWallet has the step to take for each word that the wallet commands of 3a79a525 took.
 var removedFromWallet = map[string]string{
 	"waive":        "see --trust-book in 'kestrel wallet migrate --help'",
 	"--corrected":  "correct a payroll with 'kestrel wallet rest'",

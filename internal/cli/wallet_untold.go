@@ -19,7 +19,7 @@ import (
 // take it up if it is killed. It holds the note's lock meanwhile, since equal commands that run at once are different debts.
 type untold struct {
 	*payer
-	// prefix is as in the last release, whose notes are so taken up too.
+	// prefix is as in 3a79a525, whose notes are so taken up too.
 	prefix   string
 	transfer tx.Transfer
 	release  func()
