@@ -25,18 +25,9 @@ type depths struct {
 
 type depth struct {
 	lowest, last chain.Height
-	behind       behind
+	// probed says that the URL has had its probes. several shows when the first block falls, which pruning never makes it do.
+	probed, several bool
 }
-
-// behind says what a URL leads to.
-type behind int
-
-const (
-	unprobed behind = iota
-	oneNode
-	// severalNodes shows when the first block falls, which pruning never makes it do.
-	severalNodes
-)
 
 // again notes an answer, and reports whether one that pruning has cut short is worth another try.
 func (d *depths) again(address string, first chain.Height, cutShort bool, tries int) bool {
@@ -47,22 +38,18 @@ func (d *depths) again(address string, first chain.Height, cutShort bool, tries 
 		d.nodes[node] = &depth{lowest: first}
 	}
 	h := d.nodes[node]
-	if first < h.last {
-		h.behind = severalNodes
-	}
+	h.several = h.several || first < h.last
 	h.lowest, h.last = min(h.lowest, first), first
 	switch {
 	case !cutShort || first <= 1:
 		return false
-	case h.behind != severalNodes:
-		if tries >= probes {
-			h.behind = oneNode
-		}
-		return h.behind == unprobed
+	case !h.probed && tries < probes: // two nodes that have pruned unevenly don't show that there is no third
+		return true
 	case tries >= digs: // that node has gone, or has pruned too
 		h.lowest = first
 	}
-	return first > h.lowest
+	h.probed = true
+	return h.several && first > h.lowest
 }
 
 func nodeOf(address string) string {
