@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -127,8 +128,11 @@ func (k *Keeper) look(s *Sight) error {
 	if k.horizon != nil && next.Fork == from.Fork && next.Height == from.Height {
 		return nil
 	}
-	if err := disk.Replace(k.dir, horizonName, disk.Bytes(codec.Encode(next))); err != nil {
-		return fmt.Errorf("save how far the chain has come: %w", err)
+	// A full disk must not stop the votes. But an older horizon must not come back, since the key is about to sign past it.
+	if unsaved := disk.Replace(k.dir, horizonName, disk.Bytes(codec.Encode(next))); unsaved != nil {
+		if err := k.dir.Remove(horizonName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("save how far the chain has come: %w", errors.Join(unsaved, err))
+		}
 	}
 	k.horizon = &next
 	return nil

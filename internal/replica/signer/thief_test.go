@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -161,5 +162,26 @@ func TestNothingThatAThiefHasSaidOutlastsItsLease(t *testing.T) {
 			}
 			must.Pass(t, f.precommit(0, 11+Lead, f.commit(0, 10+Lead, 0, 1, 2, 3)))
 		}
+	}
+}
+
+func TestASignerWithAFullDiskSignsOnAndForgetsNothing(t *testing.T) {
+	f := newThief(1, false)
+	must.Pass(t, f.precommit(0, 11, f.commit(0, 10, 0, 1, 2, 3)))
+	f.config.Dir.(*disk.Memory).SetHook(func(op disk.Op, name string) error {
+		if op != disk.Remove && name != recordName {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for _, height := range []chain.Height{101, 201} {
+		must.Pass(t, f.precommit(0, height, f.commit(0, height-1, 0, 1, 2, 3)))
+	}
+	if err := f.precommit(0, 301, nil); !errors.Is(err, ErrUnseen) {
+		t.Errorf("far ahead, it says %v", err)
+	}
+	f.restart()
+	if f.lease(Record{}).Last.Height != 201 {
+		t.Errorf("after a restart, its record is %+v", f.keeper.record)
 	}
 }
