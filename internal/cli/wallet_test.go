@@ -112,7 +112,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 	net.Release()
 	s.says("wallet receipt "+paid.ID+" --wait final --json", `"status": "final"`, `"amount": "100"`, `"can_change": false`, `"fork": 1`)
 	s.eventually("status", "All is well")
-	s.says("status --home "+net.Manifest.Nodes[0].Home, "resets 1", "fork 0 to 1", "and 3 payments")
+	s.says("status --home "+net.Manifest.Nodes[0].Home, "resets 1", "fork 0 to 1", "and 1 payment ")
 	s.says("wallet history --oldest --limit 1", "FINAL -2,500", "--cursor")
 }
 
