@@ -44,6 +44,7 @@ func TestAHolderThatDiesAndReturnsLosesNoPaymentToARival(t *testing.T) {
 
 		back := slices.IndexFunc(revoked, func(p *payment) bool { return !w.entered(p) })
 		w.expect(back < 3, "the holder died too late")
+		w.dripOrphans(holder, 2*time.Second)
 		holder.start()
 		w.within(time.Minute, "the replay goes on", func() bool { return w.entered(revoked[back]) })
 		last := revoked[len(revoked)-1]
