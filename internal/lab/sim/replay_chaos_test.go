@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -28,6 +29,7 @@ func TestReplaysUnderRandomFaults(t *testing.T) {
 				p.spares, p.lateSpares, p.snapshotEvery, p.maxBatch = 4, 4, pick[uint64](d, 8, 1000), pick(d, 4, 16, 200)
 				*p = pick(d, withTransactions, withTransactions, withOrders)(*p)
 				p.tricks = append(someOf(d, trickNames, pick(d, 0, 0.15)), "lie about arrears", "lie about orphans")
+				p.blockInterval = pick(d, time.Second, chain.DefaultBlockInterval)
 			}, func(w *world) {
 				w.sufferReplay(someOf(d, slices.Concat(loanFaults, []string{"new set", "dead old set"}), pick(d, 0.2, 0.6)))
 				t.Logf("%d payments were replayed, beside %d lies about the arrears", w.counts["payment replayed"], w.counts["trick: lie about arrears"])
@@ -38,6 +40,11 @@ func TestReplaysUnderRandomFaults(t *testing.T) {
 
 func (w *world) sufferReplay(faults []string) {
 	release, set := w.holdProofs(), w.nodes[4:]
+	if w.model.checkpoint().Tip.Seq > 0 { // the new set must have what is final, since the old one will be gone
+		each(set, (*node).start)
+		w.runFor(5 * time.Second)
+		each(set, (*node).kill)
+	}
 	w.runFor(w.dice.span(5*time.Second, 30*time.Second))
 	holders := w.resetWithoutHolders(func() {})[:w.dice.between(1, 3)]
 	release() // only now, or the adversary could anchor a block that none but the dead hold
