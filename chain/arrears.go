@@ -54,6 +54,9 @@ func (a *Arrears) Owes(seq uint64) bool {
 // OwesAny reports that some orphan is not known to be settled.
 func (a *Arrears) OwesAny() bool { return a.FirstOwed(a.From) <= a.Tip.Seq }
 
+// Lacks reports that some orphan may have been read by no instalment.
+func (a *Arrears) Lacks() bool { return a.Next <= a.Tip.Seq || a.FirstOwed(a.From) < a.Passed }
+
 // Owed lists the orphans that it Owes, from one number through another.
 func (a *Arrears) Owed(from, through uint64) (seqs []uint64) {
 	for seq := max(from, a.From); seq <= min(through, a.Tip.Seq); seq++ {

@@ -29,4 +29,6 @@ For that minute the new set gets the same bytes in both. The only date is the ex
 | Wait only while no later nonce is there | Not built. A new overdraft would still get no result for five minutes, and a resent chain would still fail. |
 | The resend brings its old receipt | Not built. It would tell the runs apart for a program that is changed to send it, but such a program can pay by orders or transactions, which are safe. |
 
-**Tests.** `TestAnOrderThatIsSentAgainWaitsForTheOldSet`, and `TestASilentOldSetHoldsUpNoPaymentBehindAnOverdraft`, which the patch fails. `TestOpenAResentNoncePaymentFailsBeforeItsHolderReturns` is expected to fail.
+**Narrowed later.** A nonce payment now waits too while the ledger's arrears lack an orphan, as when a holder dies in mid-replay. Silence alone still holds nobody up. The cost is that an old set which names an orphan and hides it can keep a sender that overdraws waiting, until that payment is covered, replaced or expired. The orders' wait now lasts their whole life.
+
+**Tests.** `TestANoncePaymentThatIsSentAgainWaitsForAHolderThatHasDied`, `TestAnOrderThatIsSentAgainWaitsForTheOldSet`, and `TestASilentOldSetHoldsUpNoPaymentBehindAnOverdraft`, which the patch fails. `TestOpenAResentNoncePaymentFailsBeforeItsHolderReturns` is expected to fail.

@@ -84,3 +84,29 @@ func TestAResumedPauseGetsTheTimeThatTheCarryLeft(t *testing.T) {
 		w.expect(len(w.committedPayments()) == len(r.revoked), "it ended with %d payments back", len(w.committedPayments()))
 	})
 }
+
+// The ledger knows that orphans are missing when the tenant's program posts the rent again.
+func TestANoncePaymentThatIsSentAgainWaitsForAHolderThatHasDied(t *testing.T) {
+	t.Parallel()
+	once(t, 0, blockedOrphans, func(w *world) {
+		w.wallets.stopped = true
+		release, holder, first := w.holdProofs(), w.nodes[0], w.smallPayment(3, 0)
+		wage, _ := w.twoSpends()
+		rent := w.signPayment(2, chain.Payment{To: w.genesis.FeeAccount, Amount: openingBalance + 100, Expires: wage.Expires})
+		for _, pay := range []*payment{first, wage, rent} {
+			w.commitApart(pay)
+		}
+		w.resetWithoutHolders(release)
+		w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
+		w.dripOrphans(holder, 3*time.Second)
+		holder.start()
+		w.within(time.Minute, "the first is back", func() bool { return w.entered(first) })
+		holder.kill()
+		w.expect(w.nodes[4].process.submit(rent), "the rent is refused")
+		w.runFor(2 * time.Minute)
+		w.expect(!w.entered(wage), "the holder died too late")
+		holder.start()
+		w.within(time.Minute, "both are back", func() bool { return w.allEntered([]*payment{wage, rent}) })
+		w.expect(w.hasPaid(rent), "the rent has failed")
+	})
+}

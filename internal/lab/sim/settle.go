@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/rules"
+	"harbor.example/kestrel/internal/replica/reset/reports"
 )
 
 // settlementLimit is for a whole cluster that is well again. No promise gives a figure.
@@ -79,12 +80,21 @@ func (w *world) mayAwaitOrphans(pay *payment) bool {
 	if w.isBehindAHole(pay, tip) {
 		return true
 	}
-	if pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
+	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
+	if !uncovered || w.model.fork() == 0 {
 		return false
 	}
-	reset := w.model.current().opened
-	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
-	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds()
+	return slices.ContainsFunc(w.nodesWhere((*node).running), func(n *node) bool {
+		if !n.honest() || !n.process.replica.Status().Voting {
+			return false
+		}
+		if pay.Kind() == chain.KindNonce {
+			return slices.ContainsFunc(n.process.store.HeadOwed(), func(a chain.Arrears) bool { return a.Lacks() })
+		}
+		its := n.process.replica.Orphans
+		unheard := its.Reports.QuorumTold() == reports.Untold || its.Replay.LacksOrphans()
+		return pay.Kind() == chain.KindOrder && unheard && pay.Since() <= w.model.current().opened.Add(time.Minute).Seconds()
+	})
 }
 
 // owedPayment finds one that could enter the next batch, and that the cluster owes. excused may be nil.

@@ -36,8 +36,8 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 				continue
 			}
 			asked++
-			covered := pay.Amount+onLoan.rules.Fee <= accounts[pay.From].Balance // or it waits for the holes' money
-			if accounts[pay.From].Nonce == pay.Nonce && covered && !pay.ExpiredAt(w.now) {
+			awaitsHole := pay.Amount+onLoan.rules.Fee > accounts[pay.From].Balance && w.isBehindAHole(pay, w.model.batch(w.model.head().Tip.ID))
+			if accounts[pay.From].Nonce == pay.Nonce && !awaitsHole && !pay.ExpiredAt(w.now) {
 				w.expect(earlier[pay.From].Nonce < pay.Nonce, "payment %s was left out", short(pay.id))
 				justFreed = append(justFreed, pay)
 			}

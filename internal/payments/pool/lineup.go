@@ -90,7 +90,7 @@ func (l *Lineup) add(payment *chain.Payment, its prospect) {
 		}
 		return
 	}
-	for payment != nil && !l.Full() && l.pool.spend(l.ration, &account.Balance, payment) {
+	for payment != nil && !l.Full() && !l.pool.mayLackRevokedMoney(payment, account.Balance) && l.pool.spend(l.ration, &account.Balance, payment) {
 		l.picked = append(l.picked, payment)
 		account.Nonce++
 		payment = l.early[slot{from: from, nonce: account.Nonce}]

@@ -102,6 +102,7 @@ func (o *Orphans) Step() {
 	o.Clock.Reached(out.Wake)
 	o.Pool.NoteReplaying(o.Replay.Busy())
 	o.Pool.NoteReviewed(o.Replay.HasReviewedAll())
+	o.Pool.NoteUnread(o.unread())
 	o.Pool.NoteUnheard(o.unheard())
 	if out.Report != nil {
 		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes

@@ -28,6 +28,16 @@ func (o *Orphans) unheard() chain.Time {
 	return reset
 }
 
+// unread returns the time of the last reset whose orphans the ledger lacks, or 0.
+func (o *Orphans) unread() chain.Time {
+	for _, a := range slices.Backward(o.rested.Owed) {
+		if a.Lacks() && a.Fork < o.Fork() && !o.Book.Expired(a.Fork) {
+			return o.View.OpenedAt(a.Fork + 1)
+		}
+	}
+	return 0
+}
+
 func (o *Orphans) askUnheard() {
 	cursors := o.Book.OldCursors()
 	for _, p := range o.Net.Connected() {
