@@ -76,7 +76,7 @@ func (w *world) wasLeftOut(pay *payment, tip *batchState) bool {
 	})
 }
 
-// isBehindARevokedOne reports that an earlier one of its sender's payments waits in the arrears, for a nonce or for its money.
+// isBehindARevokedOne reports that an earlier one of its sender's payments, or one whose nonce it would take, waits in the arrears, for a nonce or for its money.
 func (w *world) isBehindARevokedOne(pay *payment, tip *batchState) bool {
 	isListed := func(at place) bool {
 		listing, _ := w.model.arrearsAt(tip, at)
@@ -87,7 +87,8 @@ func (w *world) isBehindARevokedOne(pay *payment, tip *batchState) bool {
 			return false
 		}
 		_, entered := other.placeIn(tip)
-		return !entered && other.mayPrecede(pay) && w.mayYetEnter(other, tip) && (!w.mayEnter(other, tip) || other.Amount+tip.rules.Fee > tip.accounts[other.From].Balance)
+		rivals := len(pay.places) == 0 && pay.Kind() == chain.KindNonce && other.Kind() == chain.KindNonce && other.Nonce == pay.Nonce
+		return !entered && (rivals || other.mayPrecede(pay)) && w.mayYetEnter(other, tip) && (!w.mayEnter(other, tip) || other.Amount+tip.rules.Fee > tip.accounts[other.From].Balance)
 	})
 }
 
