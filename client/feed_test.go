@@ -21,6 +21,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/tx"
 )
 
@@ -239,6 +240,24 @@ func TestTheFeedIsWholeWhateverLiesBeforeTheArchive(t *testing.T) {
 			w.wantBalancesOf(got)
 		})
 	}
+}
+
+func TestOpenDepositsFailBehindABalancer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		paid := invoice(1)
+		w.pays(w.client().Wallet(payer), paid)
+		w.with(func() { w.stalled = true; w.anchorAll(); w.prune() })
+		read := func(hosts ...string) error {
+			c, list := w.client("archive"), new(Watchlist)
+			must.Pass(t, list.Add(paid.To))
+			c.nodes.HTTP.Transport = balancer{c.nodes.HTTP.Transport, hosts, new(atomic.Int64)}
+			_, err := c.Deposits(w.within(time.Minute), list, api.EndOf(w.truth.Genesis.Header().Tip).String(), 10)
+			return err
+		}
+		must.Pass(t, read("archive"))
+		openbug.Expect(t, read("archive", "a", "b"))
+	})
 }
 
 func TestAFeedWarnsIfItsOnlyIdleNodeIsBehind(t *testing.T) {

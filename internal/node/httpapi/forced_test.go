@@ -40,6 +40,8 @@ func TestForcedWithdrawalsAmidASendersNoncesKeepItsBooksWhole(t *testing.T) {
 	}
 	newestFirst := n.accountPath(0, "payments?order=newest&version=")
 	wantRefusal(t, n.do(http.MethodGet, newestFirst+"2", nil), http.StatusUnprocessableEntity, api.CodeVersionNeeded, "forced withdrawal")
+	wantRefusal(t, n.do(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/payments?order=newest&version=2", n.Genesis.FeeAccount), nil),
+		http.StatusUnprocessableEntity, api.CodeVersionNeeded, "forced withdrawal")
 	get[api.AccountHistory](n, newestFirst+"3")
 	get[api.AccountHistory](n, newestFirst+"2&limit=2") // the last of them has failed, and so paid nothing
 

@@ -180,6 +180,8 @@ func (rd *reader) checkNoPostings(period archive.Period, q history.Query, page *
 	}
 	if !rd.everCollects(account) {
 		return nil
+	} else if rd.Store.HeadBook().Supply.Movements > 1 { // after the opening, any may be a forced withdrawal, which no index lists for this account
+		return api.Refuse(api.CodeVersionNeeded, "this account is paid the chain's fees, and a forced withdrawal's is in no list"+advice, api.PostingsVersion, account)
 	}
 	q.Account, q.Cursor, period.Until = history.AnyTransaction, "", 0
 	passed, err := rd.past.PaymentsIn(period, q)

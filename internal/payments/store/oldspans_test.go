@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
@@ -235,6 +236,21 @@ func TestAnArchiveFetchesTheSpansThatItHasSkipped(t *testing.T) {
 			t.Errorf("%+v: a power cut has lost them", c)
 		}
 	}
+}
+
+func TestOpenSpansThatNoNodeHasAreNotRebuilt(t *testing.T) {
+	k := newSpanKeeper(t, true)
+	k.grow(30)
+	must.Pass(t, k.Snapshot())
+	k.spans = disk.NewMemory()
+	if k.start(); !k.HasBody(k.line[1].ref().ID) {
+		t.Fatal("it lacks the batches too")
+	}
+	var wrong error
+	if k.MendSpans(func(chain.Trail, func([]byte) bool) {}); !k.proves(k.root) {
+		wrong = errors.New("it has every batch, and can't prove the first orders")
+	}
+	openbug.Expect(t, wrong)
 }
 
 func TestAnyDamageToASpanIsMended(t *testing.T) {
