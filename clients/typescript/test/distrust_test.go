@@ -43,7 +43,7 @@ func TestAMerchantBelievesNothingThatOnlyItsCustomerWrote(t *testing.T) {
 	// An order from before the chain's present second is approved blind only if the ledger will look back to its date.
 	w.setup += fmt.Sprintf(`const key = kestrel.signerOf(%q), proposed = (name, ago) => new kestrel.Wallet(client, {account: key.address})
 		.pay({...bill(name), placed: new Date(Date.now() - ago)}).catch((error) => error.proposal);`, seedOf(3))
-	w.want(`proposed("fresh", 2000).then((p) => p.approve(key).then(() => p.envelope.since === p.envelope.date))`, "true")
+	w.want(`proposed("fresh", 300_000).then((p) => p.approve(key).then(() => p.envelope.since === p.envelope.date))`, "true")
 	w.want(`proposed("old", 3_600_000).then((p) => p.approve(key)).catch((e) => e.message.includes("would pay again"))`, "true")
 	w.want(`proposed("old", 3_600_000).then(async (p) => {
 		const copy = await kestrel.Proposal.read(JSON.stringify(p));
