@@ -20,15 +20,20 @@ type lane struct {
 	frames chan []byte
 	// doubts has a time at which the member's echo was missing.
 	doubts chan time.Time
+	// bulk is set on the small lane, which carries the echoes. Its new link ends all doubt, though the bulk lane's may have
+	// died with the old one while on probation. So it tells that lane by replaced.
+	bulk     *lane
+	replaced chan struct{}
 
 	opened   time.Time
 	complain rate.Sometimes
 }
 
-func (l *links) openLane(to address, queue int) *lane {
+func (l *links) openLane(to address, queue int, bulk *lane) *lane {
 	way := &lane{
 		links: l, to: to, frames: make(chan []byte, queue), doubts: make(chan time.Time, 1),
 		opened: time.Now(), complain: rate.Sometimes{Interval: time.Minute},
+		replaced: make(chan struct{}, 1), bulk: bulk,
 	}
 	l.senders.Go(way.keepSending)
 	return way
@@ -83,9 +88,13 @@ func (l *lane) use(conn net.Conn, first []byte) net.Conn {
 			if doubted.Sub(began) < probation {
 				continue
 			}
-			if next := l.dial(inUse); next != nil {
-				return next
+		case <-l.replaced:
+		}
+		if next := l.dial(inUse); next != nil {
+			if l.bulk != nil {
+				offer(l.bulk.replaced, struct{}{})
 			}
+			return next
 		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -119,5 +121,29 @@ func TestALinkToTheWrongMemberIsNotKept(t *testing.T) {
 	for i, r := range relays {
 		r.way.Store(&way{to: members[i]})
 	}
+	commitEverywhere(t, members, "after")
+}
+
+// Only the small lane brings echoes, so its new link ends the doubt while the other is still on probation.
+func TestAYoungBulkLinkIsReplacedWithTheSmallOne(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	members, relays := startBehindRelays(t)
+	for i, r := range relays {
+		r.way.Store(&way{to: members[i]})
+	}
+	leader := -1
+	await(t, "leader", func() bool {
+		leader = slices.IndexFunc(members, func(m *member) bool { return m.turn() != 0 })
+		return leader >= 0
+	})
+	lagging := (leader + 1) % len(members)
+	cut := func() { relays[lagging].way.Swap(&way{to: members[lagging]}).dead.Store(true) }
+	time.Sleep(2 * time.Second) // the small links pass their probation
+	cut()
+	time.Sleep(time.Second)
+	members[leader].Propose(members[leader].turn(), []byte(strings.Repeat("opens the bulk link", 10_000)))
+	time.Sleep(200 * time.Millisecond)
+	cut()
 	commitEverywhere(t, members, "after")
 }

@@ -78,7 +78,8 @@ func (l *links) send(msg group.Message) {
 	to := address{msg.To, msg.URL}
 	r, open := l.routes[to]
 	if !open {
-		r = route{l.openLane(to, smallQueue), l.openLane(to, bulkQueue)}
+		r.bulk = l.openLane(to, bulkQueue, nil)
+		r.small = l.openLane(to, smallQueue, r.bulk)
 		l.routes[to] = r
 	}
 	if msg.Unanswered {
