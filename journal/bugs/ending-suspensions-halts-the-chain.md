@@ -6,7 +6,7 @@
 
 **Cause.** That list alone was posted without the test that the able can go on with it.
 
-**Fix.** It passes the same test as any other, and keeps keys that have signed twice. Until it does, each suspension ends as its key comes back.
+**Fix.** It passes the same test as any other, and keeps the keys that are listed for signing twice. A first version also listed new ones, which brought a reset to a chain that had turned suspension off. Until it does, each suspension ends as its key comes back.
 
 **Cost.** None.
 

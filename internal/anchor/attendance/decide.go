@@ -40,7 +40,7 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 	case log.Checkpoint().Height == 0: // founders may start at any time
 		return Step{}
 	case after == 0:
-		return r.postFirstSound(log, date, nobody, r.untilItReturns)
+		return r.postFirstSound(log, date, ifListedForGood, r.untilItReturns)
 	case !r.hearsAThird && now.Sub(r.movedAt) >= RescueAfter:
 		return Step{Stuck: "no quorum is left, and the anchor hears no more than a third of the stake, which is too little to go on with"}
 	case r.lacksQuorum(log, RescueAfter, func(is record) time.Time { return is.heard }):
@@ -68,7 +68,8 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 			return step
 		}
 	}
-	step := r.postFirstSound(log, date, func(key chain.Key, was *anchor.Suspension) anchor.Cause { return r.causeOf(key, was, after) })
+	absent := func(key chain.Key, was *anchor.Suspension) anchor.Cause { return r.causeOf(key, was, after) }
+	step := r.postFirstSound(log, date, orSignedTwice(true, log, absent), absent)
 	step.Stuck = stuck
 	return step
 }
@@ -79,11 +80,9 @@ func (r *Register) postFirstSound(log *anchor.Log, date chain.Time, rules ...rul
 	if (r.standsStill(log) || log.Checkpoint().Fork < log.Fork()) && canGoOn(log.SetAt(log.Required()), r.isAble) {
 		return Step{}
 	}
-	for _, strict := range []bool{true, false} {
-		for _, rule := range rules {
-			if next := list(log, date, orSignedTwice(strict, log, rule)); log.Lists(next) || canGoOnWithout(log, next, r.isAble) {
-				return r.post(log, next)
-			}
+	for _, rule := range rules {
+		if next := list(log, date, rule); log.Lists(next) || canGoOnWithout(log, next, r.isAble) {
+			return r.post(log, next)
 		}
 	}
 	return Step{}
@@ -145,7 +144,12 @@ func (r *Register) unlessItIsAble(key chain.Key, was *anchor.Suspension) anchor.
 	return r.lostUnlessItPolls(key, was)
 }
 
-func nobody(chain.Key, *anchor.Suspension) anchor.Cause { return "" }
+func ifListedForGood(_ chain.Key, was *anchor.Suspension) anchor.Cause {
+	if was != nil && was.Cause == anchor.SignedTwice {
+		return was.Cause
+	}
+	return ""
+}
 
 func (r *Register) untilItReturns(key chain.Key, was *anchor.Suspension) anchor.Cause {
 	if was == nil {
