@@ -8,6 +8,6 @@
 
 **Fix.** The mark has both ends of that span, and a node keeps all its history while some of that is older. [The design](../archives-hold-pruning.md#gaps-and-the-excess) has the options.
 
-**Cost.** The release before finds a mark with a gap unsound, and goes by the archive's last mark without one.
+**Cost.** A second signature in each mark. The release before still lets a gap go.
 
 **Test.** `TestNodesKeepTheGapOfAnArchiveThatHasSkipped`, under the simulator's check that no node prunes what an archive lacks, and `TestANodeKeepsWhateverItHasThatAnArchiveLacks`.

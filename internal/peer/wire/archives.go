@@ -5,25 +5,37 @@ import (
 	"harbor.example/kestrel/internal/base/statement"
 )
 
-// An ArchiveMark is an archive's word that it has the batches after one, through the newest that it has taken.
-// It is signed so that nobody else can let that archive's history go.
+// An ArchiveMark is an archive's word for the newest batch that it has taken. It is signed so that nobody else can let that archive's history go.
 type ArchiveMark struct {
 	Key       chain.Key       `json:"key"`
-	After     uint64          `json:"after,omitempty"`
 	Taken     uint64          `json:"taken"`
 	Signature chain.Signature `json:"signature"`
+	// After is the last batch of its newest gap, or 0. That has a signature of its own, which the release before neither makes nor passes on.
+	After        uint64          `json:"after,omitempty"`
+	GapSignature chain.Signature `json:"gap_signature,omitzero"`
 }
+
+// TellsOfGaps reports that After is the archive's word too.
+func (m ArchiveMark) TellsOfGaps() bool { return m.GapSignature != chain.Signature{} }
 
 // Claim returns what the signature must prove.
 func (m ArchiveMark) Claim(chainID chain.Hash) chain.Claim {
 	return chain.Claim{Key: m.Key, Digest: m.Statement(chainID).Digest(), Signature: m.Signature}
 }
 
-// Statement returns what the archive signs. A build that knows nothing of gaps finds a mark with one unsound, and goes by the last without.
+// GapClaim returns what the other must.
+func (m ArchiveMark) GapClaim(chainID chain.Hash) chain.Claim {
+	return chain.Claim{Key: m.Key, Digest: m.GapStatement(chainID).Digest(), Signature: m.GapSignature}
+}
+
+// Statement returns what the archive signs.
 func (m ArchiveMark) Statement(chainID chain.Hash) statement.Statement {
-	numbers := []uint64{m.Taken}
-	if m.After > 0 {
-		numbers = append(numbers, m.After)
-	}
-	return statement.Of("kestrel/archived/v1", []chain.Hash{chainID}, numbers...)
+	return statement.Of("kestrel/archived/v1", []chain.Hash{chainID}, m.Taken)
+}
+
+// GapStatement returns what it signs besides.
+func (m ArchiveMark) GapStatement(chainID chain.Hash) statement.Statement {
+	said := m.Statement(chainID)
+	said.Numbers = append(said.Numbers, m.After)
+	return said
 }

@@ -120,7 +120,7 @@ func withoutSavedStart(s *Survey) *Survey {
 }
 
 func withoutGap(marks Archives) Archives {
-	marks[0].After = 0
+	marks[0].After, marks[0].GapSignature = 0, chain.Signature{}
 	return marks
 }
 

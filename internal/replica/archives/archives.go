@@ -3,9 +3,6 @@
 package archives
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
 	"log/slog"
 	"math"
 	"slices"
@@ -13,7 +10,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -21,7 +17,6 @@ import (
 )
 
 const (
-	fileName = "archives"
 	// tellEvery is how often marks are sent on and saved. A stale one only keeps more.
 	tellEvery = 5 * time.Second
 	mostMarks = 32
@@ -57,41 +52,27 @@ type Marks struct {
 // Open goes on without the saved marks if those are damaged, since peers repeat theirs.
 func Open(cfg Config) *Marks {
 	m := &Marks{cfg: cfg, heard: map[chain.Key]bool{}}
-	if err := m.load(); err != nil {
+	marks, err := readMarks(cfg.Dir)
+	if err != nil {
 		cfg.Log.Warn("could not read how far the archives have got", "cause", err)
 	}
+	for _, mark := range m.sound(marks) {
+		if len(m.list) < mostMarks && !slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool { return known.Key == mark.Key }) {
+			m.list = append(m.list, mark)
+		}
+	}
+	m.saved = slices.Clone(m.list)
 	return m
 }
 
-func (m *Marks) load() error {
-	if names, err := m.cfg.Dir.List(); !slices.Contains(names, fileName) {
-		return err
-	}
-	data, err := disk.ReadAll(m.cfg.Dir, fileName)
-	var marks []wire.ArchiveMark
-	if json.Unmarshal(data, &marks) != nil {
-		marks = earlierMarks(data)
-	}
-	m.list = m.sound(marks)
-	m.saved = slices.Clone(m.list)
-	return err
-}
-
-// earlierMarks reads the file of a release whose marks told of no gap.
-func earlierMarks(data []byte) (marks []wire.ArchiveMark) {
-	var row struct {
-		Key       chain.Key
-		Taken     uint64
-		Signature chain.Signature
-	}
-	for file := bytes.NewReader(data); len(marks) < mostMarks && binary.Read(file, binary.BigEndian, &row) == nil; {
-		marks = append(marks, wire.ArchiveMark{Key: row.Key, Taken: row.Taken, Signature: row.Signature})
-	}
-	return marks
-}
-
 func (m *Marks) sound(marks []wire.ArchiveMark) []wire.ArchiveMark {
-	return slices.DeleteFunc(marks, func(mark wire.ArchiveMark) bool { return !m.cfg.Verifier.Verify(mark.Claim(m.cfg.ChainID)) })
+	return slices.DeleteFunc(marks, func(mark wire.ArchiveMark) bool {
+		hasGapsRight := mark.After == 0
+		if mark.TellsOfGaps() {
+			hasGapsRight = m.cfg.Verifier.Verify(mark.GapClaim(m.cfg.ChainID))
+		}
+		return !hasGapsRight || !m.cfg.Verifier.Verify(mark.Claim(m.cfg.ChainID))
+	})
 }
 
 // Least returns the newest batch up to which every archive has all that this node keeps. Keys are free, so a full list may have shut a true one out.
@@ -138,9 +119,15 @@ func (m *Marks) isOutside(mark wire.ArchiveMark) bool {
 }
 
 func (m *Marks) isStale(mark wire.ArchiveMark) bool {
-	return m.isOutside(mark) || slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool {
-		return known.Key == mark.Key && (known.Taken > mark.Taken || (known.Taken == mark.Taken && known.After <= mark.After))
-	})
+	return m.isOutside(mark) || slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool { return known.Key == mark.Key && !replaces(mark, known) })
+}
+
+// replaces prefers a mark that tells of gaps however old it is, since any peer can take that part off a newer one.
+func replaces(mark, known wire.ArchiveMark) bool {
+	if mark.TellsOfGaps() != known.TellsOfGaps() {
+		return mark.TellsOfGaps()
+	}
+	return mark.Taken > known.Taken || (mark.Taken == known.Taken && mark.After < known.After)
 }
 
 func (m *Marks) add(mark wire.ArchiveMark) {
@@ -166,9 +153,12 @@ func (m *Marks) Step() {
 	}
 	own := wire.ArchiveMark{Key: m.cfg.Key.Public()}
 	own.After, own.Taken = m.cfg.Own()
-	m.cfg.Key.Later(own.Statement(m.cfg.ChainID), func(signature chain.Signature) {
-		own.Signature = signature
-		m.add(own)
+	m.cfg.Key.Later(own.Statement(m.cfg.ChainID), func(signature chain.Signature) { own.Signature = signature })
+	m.cfg.Key.Later(own.GapStatement(m.cfg.ChainID), func(signature chain.Signature) {
+		own.GapSignature = signature
+		if own.Signature != (chain.Signature{}) {
+			m.add(own)
+		}
 	})
 	m.cfg.Key.AfterSigning(m.tell)
 }
@@ -188,7 +178,7 @@ func (m *Marks) save() {
 	marks := slices.Clone(m.list)
 	var failure error
 	m.cfg.Jobs.Run(jobs.Saving, "save the archives' marks", func() error {
-		failure = disk.Replace(m.cfg.Dir, fileName, disk.Bytes(must.Get(json.Marshal(marks))))
+		failure = writeMarks(m.cfg.Dir, marks)
 		return nil
 	}, func() {
 		m.saving = false

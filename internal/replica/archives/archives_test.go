@@ -1,6 +1,7 @@
 package archives
 
 import (
+	"bytes"
 	"encoding/binary"
 	"log/slog"
 	"math"
@@ -21,6 +22,7 @@ func signed(after, taken uint64) wire.ArchiveMark {
 	key := keys.FromSeed([32]byte{1})
 	mark := wire.ArchiveMark{Key: key.Public(), After: after, Taken: taken}
 	mark.Signature = key.Sign(mark.Claim(chain.Hash{}).Digest)
+	mark.GapSignature = key.Sign(mark.GapClaim(chain.Hash{}).Digest)
 	return mark
 }
 
@@ -35,12 +37,15 @@ func open(dir disk.Dir, queue *jobstest.Queue) *Marks {
 }
 
 func TestANodeKeepsWhateverItHasThatAnArchiveLacks(t *testing.T) {
-	stripped := signed(120, 140)
-	stripped.After = 0
+	altered, stripped := signed(120, 140), signed(120, 140)
+	altered.After, stripped.After, stripped.GapSignature = 0, 0, chain.Signature{}
 	for name, c := range map[string]struct {
 		marks []wire.ArchiveMark
 		least uint64
 	}{
+		"a peer alters the gap":             {[]wire.ArchiveMark{signed(0, 110), altered}, 110},
+		"an earlier release was quicker":    {[]wire.ArchiveMark{stripped, signed(120, 140)}, 0},
+		"it runs an earlier release":        {[]wire.ArchiveMark{stripped}, 140},
 		"it is behind":                      {[]wire.ArchiveMark{signed(0, 110)}, 110},
 		"its gap is older than this node":   {[]wire.ArchiveMark{signed(100, 140)}, 140},
 		"it has skipped":                    {[]wire.ArchiveMark{signed(0, 110), signed(120, 140)}, 0},
@@ -64,11 +69,19 @@ func TestANodeKeepsWhateverItHasThatAnArchiveLacks(t *testing.T) {
 	}
 }
 
-func TestTheMarksOfAnEarlierReleaseAreRead(t *testing.T) {
-	dir, mark := disk.NewMemory(), signed(0, 110)
-	file := append(binary.BigEndian.AppendUint64(mark.Key[:], mark.Taken), mark.Signature[:]...)
-	must.Do(disk.Replace(dir, fileName, disk.Bytes(file)))
-	if least := open(dir, jobstest.New()).Least(); least != 110 {
-		t.Errorf("it may prune to %d", least)
+func TestThisReleaseAndTheOneBeforeReadEachOthersMarks(t *testing.T) {
+	dir, queue, mark := disk.NewMemory(), jobstest.New(), signed(90, 110)
+	earlier := append(binary.BigEndian.AppendUint64(mark.Key[:], mark.Taken), mark.Signature[:]...)
+	m := open(dir, queue)
+	m.Hear(chain.Key{1}, []wire.ArchiveMark{mark})
+	queue.Drain()
+	m.Step()
+	queue.Drain()
+	if saved := must.Get(disk.ReadAll(dir, "archives")); !bytes.Equal(saved, earlier) {
+		t.Errorf("a node that goes back finds %x", saved)
+	}
+	must.Do(dir.Remove(wholeFile))
+	if least := open(dir, queue).Least(); least != 110 {
+		t.Errorf("after an upgrade it may prune to %d", least)
 	}
 }
