@@ -285,8 +285,10 @@ def advance(node: str, chain: Chain, order: Order) -> None:
     # The cutover needs no proof, because the ledger refuses a wrong one.
     require(answer["cutover"] != NEVER, "this key has made plain payments, so migrate it or use a new key")
     # Nor do changed fees: the ledger charges only the true ones, and refuses a limit that is below them.
-    rules = call(f"{node}/v1/rules", chain)["in_force"] if "rules" in proof else {"fee": chain.first_fee, "opening_fee": 0}
-    signed = order.sign(chain, int(batch["time"]) // 1000, answer["cutover"], int(rules["fee"]), int(rules["opening_fee"]))
+    first_rules = {"fee": chain.first_fee, "opening_fee": 0}
+    rules = call(f"{node}/v1/rules", chain)["in_force"] if "rules" in proof else first_rules
+    since = int(batch["time"]) // 1000
+    signed = order.sign(chain, since, answer["cutover"], int(rules["fee"]), int(rules["opening_fee"]))
     receipt = call(f"{node}/v1/transactions?wait=final&timeout=5s", chain, {"transaction": signed.hex()})
     raise NotYet(f"the node's last word was {receipt}")
 

@@ -1,8 +1,10 @@
 package devnettest
 
 import (
+	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -20,7 +22,13 @@ func (n *Net) ChangeRules(set chain.Settings) { n.enact(set, 0, true) }
 func (n *Net) EnactRules(set chain.Settings, notice time.Duration) { n.enact(set, notice, false) }
 
 func (n *Net) enact(set chain.Settings, notice time.Duration, begun bool) {
-	rules, err := n.anchor.ProposeRules(n.Context, n.plan.Token, set, notice)
+	var rules api.Rules
+	var err error
+	// The anchor hears who can vote only by their next polls, so a change of seats may come too early.
+	Eventually(n.t, "the anchor to hear the validators", func() bool {
+		rules, err = n.anchor.ProposeRules(n.Context, n.plan.Token, set, notice)
+		return err == nil || !strings.Contains(err.Error(), "is ready to vote")
+	})
 	must.Pass(n.t, err)
 	id := rules.Proposal.ID
 	for _, node := range n.plan.Nodes {
