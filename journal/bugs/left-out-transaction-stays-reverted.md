@@ -10,4 +10,6 @@
 
 **What can't be mended.** The later order still wins. Until a holder is heard, the new fork gets the same bytes whether or not an earlier order was revoked, so it could keep the money only by holding up every payer for 70 minutes. The same goes for a copy that is posted again after the fee has risen. The manual now says so.
 
-**Test.** `TestATransactionThatTheReplayHasLeftOutSaysSo`.
+**The first fix said it too soon.** A tester, a model, showed that a transaction which waited for its account was called `given_up`, and then paid. The pool reserves nothing for such a one, and now notes it all the same.
+
+**Tests.** `TestATransactionThatTheReplayHasLeftOutSaysSo` and `TestATransactionThatWaitsForItsAccountIsNotLeftOut`.

@@ -12,18 +12,21 @@ type reservations struct {
 	slots map[slot]bool
 	// senders has, for each of theirs, the nonce after the last that such a payment would use.
 	senders map[chain.Key]uint64
+	// unguarded are the slots of transactions that wait too, but that their accounts have yet to authorize.
+	unguarded map[slot]bool
 }
 
 // Reserve keeps out of fresh batches whatever could end the payments that wait in some orphans, until the next call.
 func (p *Pool) Reserve(orphans []*ledger.Orphan) { p.reserved.Store(p.reservationsFor(orphans)) }
 
 func (p *Pool) reservationsFor(orphans []*ledger.Orphan) *reservations {
-	r := &reservations{slots: map[slot]bool{}, senders: map[chain.Key]uint64{}}
+	r := &reservations{slots: map[slot]bool{}, senders: map[chain.Key]uint64{}, unguarded: map[slot]bool{}}
 	for _, o := range orphans {
 		for i := range o.Payments {
 			waiting := &o.Payments[i]
 			if waiting.Attached != nil && p.standingOf(waiting) == ledger.NoSender {
-				continue // anyone can sign such a transaction in its payer's name
+				r.unguarded[slotOf(waiting)] = true // anyone can sign such a transaction in its payer's name
+				continue
 			}
 			its, end := slotOf(waiting), r.senders[waiting.From]
 			if its.nonce < orderSlots {
@@ -63,7 +66,7 @@ func (p *Pool) NoteReviewed(reviewed bool) { p.reviewed.Store(reviewed) }
 
 // IsLeftOut reports that nothing here brings back a revoked transaction which may still enter. No other payment is ever left out.
 func (p *Pool) IsLeftOut(now chain.Time, revoked *chain.Payment) bool {
-	return revoked.Attached != nil && p.reviewed.Load() && p.whyOrder(now, revoked) == chain.ReasonGivenUp
+	return revoked.Attached != nil && p.reviewed.Load() && !p.reserved.Load().unguarded[slotOf(revoked)] && p.whyOrder(now, revoked) == chain.ReasonGivenUp
 }
 
 // isOwed reports that the replay may bring a payment back, though the pool does not hold it.

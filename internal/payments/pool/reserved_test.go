@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
 )
 
 func (p *Pool) reserve(payments ...chain.Payment) {
@@ -101,5 +102,21 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 	r.block(r.Pay(4, 4, 0, 0))
 	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonNeedsConversion {
 		t.Errorf("after nonce 0 it says %q", got)
+	}
+}
+
+// Another revoked payment had opened its payer's account.
+func TestATransactionThatWaitsForItsAccountIsNotLeftOut(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.Wallets = append(r.Wallets, keys.TestWallet("unopened", 0))
+	revoked := r.Payer(len(r.Wallets)-1).Cancel("rent", r.Now.Seconds()).Handle()
+	r.pool.NoteReviewed(true)
+	r.pool.reserve(revoked)
+	if r.pool.IsLeftOut(r.Now, &revoked) {
+		t.Error("it is called left out while it waits")
+	}
+	r.pool.reserve()
+	if !r.pool.IsLeftOut(r.Now, &revoked) {
+		t.Error("it is not called left out once the replay has let it go")
 	}
 }
