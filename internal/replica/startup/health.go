@@ -14,6 +14,8 @@ const (
 	failingAfter = 5 * time.Second
 	// anchorLostAfter is two polls' time, and half of what the anchor waits before a rescue.
 	anchorLostAfter = 10 * time.Second
+	// outvotedAfter is just short of what the anchor waits before it goes on without the unable, less the age of a poll.
+	outvotedAfter = 24 * time.Second
 	// unknown stands for evidence that has never come.
 	unknown = time.Duration(math.MaxInt64)
 )
@@ -53,8 +55,10 @@ func (h Health) ClaimsLease() bool {
 	return h.Apart == 0 && !h.Full && max(h.Behind, h.Stuck) < levelWithin && h.Unanchored < anchorLostAfter
 }
 
-// mayBeRescuedFrom goes by the anchor's silence alone for its long wait, as the anchor does. Commits in that time put no rescue off.
-func (h Health) mayBeRescuedFrom() bool { return h.Apart > 0 && h.Unanchored >= anchorLostAfter }
+// mayBeRescuedFrom counts each of the anchor's two waits as the anchor does. Neither commits nor its own answers put those off.
+func (h Health) mayBeRescuedFrom() bool {
+	return (h.Apart > 0 && h.Unanchored >= anchorLostAfter) || (h.Outnumbered >= outvotedAfter && h.Outnumbered != unknown)
+}
 
 // Health returns what was last published.
 func (m *Machine) Health() Health { return m.health }

@@ -1,6 +1,7 @@
 package startup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,6 +88,22 @@ func TestCommitsPutOffNoFearOfARescue(t *testing.T) {
 	r.pass(2*time.Second, heartbeat, 1)
 	r.expect(cutOff)
 	r.AnchorAnswered = r.Now
+	r.expect(voting)
+}
+
+// It may lose the anchor just before the rescue, and so never read of it.
+func TestTheSmallerSideOfASplitIsCutOffBeforeItsRescue(t *testing.T) {
+	r := running(t)
+	r.MayRescue, r.Set = true, chain.NewSet(slices.Clone(r.chain.Genesis.Validators[:5]), 5)
+	for second := 1; second <= 27; second++ {
+		r.AnchorAnswered = r.Now
+		r.pass(time.Second, heartbeat, 1)
+		if second == 20 {
+			r.expect(voting)
+		}
+	}
+	r.expect(cutOff)
+	r.pass(lookEvery, heartbeat, 1, 2, 3)
 	r.expect(voting)
 }
 

@@ -284,7 +284,7 @@ func (m *Machine) Publish(v *View) {
 	m.health = m.measure(v)
 	stranded := v.MayRescue && !v.Follows && m.readiness.caughtUp && m.health.mayBeRescuedFrom()
 	if stranded && !m.state.CutOff && !m.contact.cutOff {
-		m.cfg.Log.Warn("cut off from the anchor and from a quorum: sending clients to other nodes", "fork", v.Fork, "height", v.Published)
+		m.cfg.Log.Warn("cut off from a quorum for so long that a rescue may go on without this node: sending clients to other nodes", "fork", v.Fork, "height", v.Published)
 	}
 	m.state = State{
 		Ready:  m.isReady(v),

@@ -33,7 +33,7 @@ type survey struct {
 
 // Paused takes the news that the node has slept, so the chain may have gone on without it.
 func (m *Machine) Paused() {
-	m.survey.done, m.readiness.caughtUp, m.contact.quorumAt = false, false, 0
+	m.survey.done, m.readiness.caughtUp, m.contact.quorumAt, m.contact.majorityAt = false, false, 0, 0
 	m.state.Ready = false // questions can come before the next step
 	m.forgetAnswers()
 }
