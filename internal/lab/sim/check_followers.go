@@ -18,7 +18,10 @@ const (
 // checkCurrent judges a follower that answers as if nothing were wrong.
 func (p *process) checkCurrent() {
 	w, state := p.w, p.replica.Ready.State()
-	if !p.replica.Tree.Role().Follows() || !state.Ready || state.CutOff || p.replica.Anchor().Closing() != nil || p.replica.Anchor().Fork() > w.model.fork() {
+	if !p.replica.Tree.Role().Follows() || !state.Ready || state.CutOff || p.replica.Anchor().Fork() > w.model.fork() {
+		return
+	}
+	if c := p.replica.Anchor().Closing(); c != nil && p.watch.final.Height >= c.Block.Height {
 		return
 	}
 	own, head, long := p.replica.Anchor().Fork(), p.watch.head, w.now.Add(-staleAfter)

@@ -128,7 +128,8 @@ func (g *anchorGroup) copyDisks() (all []memberDisks) {
 
 // restoreToSign does as an operator would, who adds --alone if the validators don't answer.
 func (g *anchorGroup) restoreToSign(backup []memberDisks) {
-	g.checks.mayCall = true
+	// As in the program. Without it, --alone would sign before a running node could hand back what the backup lacks.
+	g.checks.mayCall, g.listenFor = true, authority.RollCallTime
 	for i, m := range g.members {
 		m.putBack(backup[i])
 	}
