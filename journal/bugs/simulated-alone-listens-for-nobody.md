@@ -6,6 +6,6 @@
 
 **Cause.** The program listens for 3 s before it signs alone, and takes such entries back meanwhile. The simulator left that time at zero, which no operator can.
 
-**Fix.** A closing's restores listen as the program does. No check, seed or load changed. The simulator's other roll calls still listen for no time.
+**Fix.** A closing's restores listen as the program does. No check was eased, and no seed or load changed. A second reader, a model, found that sound. The simulator's other roll calls still listen for no time.
 
 **Test.** That seed. With the fix, 24 of 24 variations passed.
