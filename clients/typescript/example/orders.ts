@@ -125,10 +125,12 @@ export class Orders {
       .request(this.#lockOf(entry), { mode: "shared" }, advance)
       .catch((error: unknown) => error);
     if (call.stop.signal.aborted) return;
-    this.#calls.delete(key);
-    this.#problems.set(key, problem);
+    // The call counts until the wish is withdrawn, or a refresh in between would take it up again.
     if (lacksAccount(problem) || problem instanceof MustMigrate)
       await this.#list.change(key, ({ state }) => (state === "unsent" ? { cancelAsked: false } : {}));
+    if (call.stop.signal.aborted) return;
+    this.#calls.delete(key);
+    this.#problems.set(key, problem);
   }
 
   async #advance(entry: Entry, signal: AbortSignal): Promise<void> {
@@ -173,9 +175,13 @@ export class Orders {
     const wish = action === "Cancel" ? { cancelAsked: true } : { askedAt: Date.now() };
     this.#problems.delete(entry.key);
     this.#rest(true);
-    setTimeout(() => this.#rest(false), restMs);
-    await this.#list.change(entry.key, () => wish);
-    await this.#work({ ...entry, ...wish }, entry.state === "unsent" ? signingMs : patienceMs);
+    try {
+      await this.#list.change(entry.key, () => wish);
+      void this.#work({ ...entry, ...wish }, entry.state === "unsent" ? signingMs : patienceMs);
+      await this.refresh(); // The buttons must not wake on a row from before the click.
+    } finally {
+      setTimeout(() => this.#rest(false), restMs);
+    }
   }
 
   #rest(resting: boolean): void {
