@@ -21,6 +21,8 @@ const (
 	// Resends and respends are spread over rounds, to meet the nodes at each stage of the switch.
 	meddleRounds = 10
 	meddleGap    = 200 * time.Millisecond
+	// batchPoll is far shorter than a replay's batch, so that a quick replay meets as many rivals as a slow one.
+	batchPoll = 5 * time.Millisecond
 )
 
 // A place is a payment in a batch.
@@ -118,8 +120,10 @@ func (r *run) onReset(ctx context.Context, fork chain.Fork, first chain.Height) 
 	if len(discarded) > 0 {
 		r.say("reset to fork %d: a node discarded blocks %d to %d", fork, first, last)
 		r.tasks.Go(func() {
-			if r.HoldersAway == nil || !r.HoldersAway() || r.awaitReplay(ctx, discarded, known) {
-				r.meddle(ctx, discarded)
+			if r.HoldersAway == nil || !r.HoldersAway() {
+				r.meddle(ctx, discarded, func() bool { return pause(ctx, meddleGap) })
+			} else if r.awaitReplay(ctx, discarded, known) {
+				r.meddle(ctx, discarded, func() bool { return r.awaitBatch(ctx) })
 			}
 		})
 	}
@@ -134,7 +138,7 @@ func (r *run) awaitReplay(ctx context.Context, discarded []Batch, known int) boo
 	hasOwed := func(b Batch) bool {
 		return slices.ContainsFunc(b.Paid, func(number uint32) bool { return owed[number] })
 	}
-	for pause(ctx, meddleGap) {
+	for r.awaitBatch(ctx) {
 		var news []Batch
 		r.with(func() { news, known = r.record.Batches[known:], len(r.record.Batches) })
 		if slices.ContainsFunc(news, hasOwed) || len(r.unsettledIf(1, func(_ uint32, s *slot) bool { return s.seen })) == 0 {
@@ -144,8 +148,22 @@ func (r *run) awaitReplay(ctx context.Context, discarded []Batch, known int) boo
 	return false
 }
 
-// meddle resends rolled-back payments, and tries to spend their nonces on others.
-func (r *run) meddle(ctx context.Context, discarded []Batch) {
+// awaitBatch returns at the next batch, or after meddleGap. It reports that ctx has not ended.
+func (r *run) awaitBatch(ctx context.Context) bool {
+	batches := func() (count int) {
+		r.with(func() { count = len(r.record.Batches) })
+		return count
+	}
+	for known, waited := batches(), time.Duration(0); pause(ctx, batchPoll); waited += batchPoll {
+		if batches() != known || waited >= meddleGap {
+			return true
+		}
+	}
+	return false
+}
+
+// meddle resends rolled-back payments, and tries to spend their nonces on others. It goes on while between returns true.
+func (r *run) meddle(ctx context.Context, discarded []Batch, between func() bool) {
 	var numbers []uint32
 	for _, p := range sample(discarded, r.Resend) {
 		numbers = append(numbers, p.number)
@@ -165,7 +183,7 @@ func (r *run) meddle(ctx context.Context, discarded []Batch) {
 		r.scatter(ctx, payments)
 		raced := r.unsettledIf(len(some), func(number uint32, _ *slot) bool { return slices.Contains(some, number|Respent) })
 		r.with(func() { r.record.Traffic.Raced += len(raced) })
-		if !pause(ctx, meddleGap) {
+		if !between() {
 			return
 		}
 	}
