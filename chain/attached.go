@@ -20,8 +20,7 @@ type Attachment struct {
 	ID    Hash
 	// Since is the first second in which it may enter a batch.
 	Since uint64
-	// Room is as Payment.Room.
-	Room int
+	Cost  Cost
 	// Fees is how many times the fee of a payment it takes from its payer's balance.
 	Fees uint16
 	// Revokes says that the payer's controller signed it, and that it only takes rights away: it ends grants, or replaces that controller.
@@ -39,7 +38,7 @@ func (p *Payment) Room() int {
 	if p.Attached == nil {
 		return 1
 	}
-	return p.Attached.Room
+	return p.Attached.Cost.Room
 }
 
 // RoomOf adds up the Room of some payments.

@@ -48,7 +48,7 @@ func (t *Signed) asOrder(key chain.OrderKey) chain.Payment {
 	}
 	p := chain.OrderPayment(kind, t.Payer(), key, 0)
 	p.Expires = chain.Salted(t.Expiry(), uint64(key.Series))
-	p.Attached = &chain.Attachment{Bytes: t.bytes, ID: t.id, Since: t.NotBefore(), Room: t.Room(), Parsed: t}
+	p.Attached = &chain.Attachment{Bytes: t.bytes, ID: t.id, Since: t.NotBefore(), Cost: t.Cost(), Parsed: t}
 	return p
 }
 

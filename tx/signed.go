@@ -136,6 +136,14 @@ func (e *Envelope) weight(s *Step) int {
 }
 
 // Room is how many plain payments take as much of a batch, in work, in entries or in bytes.
-func (t *Signed) Room() int {
-	return max(t.Weight(), t.Entries(), (len(t.bytes)+lengthBytes+chain.PaymentSize-1)/chain.PaymentSize)
+func (t *Signed) Room() int { return t.Cost().Room }
+
+// Cost returns what it takes of a node.
+func (t *Signed) Cost() chain.Cost {
+	entries, work, s := t.Entries(), t.Weight(), &t.step
+	return chain.Cost{
+		Entries: entries, Bytes: entries*chain.EntrySize + chain.AttachedSize(t.bytes), Work: work,
+		Openings: len(s.Transfers) + len(s.Imports) + count(s.Grant != nil) + count(t.envelope.Lasting()),
+		Room:     max(work, entries, (len(t.bytes)+lengthBytes+chain.PaymentSize-1)/chain.PaymentSize),
+	}
 }

@@ -32,6 +32,9 @@ func (l Lot) Len() int { return len(l.Payments) }
 // Room returns what they take of a batch.
 func (l Lot) Room() int { return chain.RoomOf(l.Payments) }
 
+// Cost adds up that of the payments.
+func (l Lot) Cost() chain.Cost { return chain.CostOf(l.Payments) }
+
 // Sender returns a payment's sender, and where that was found if the lot knows.
 func (l Lot) Sender(i int) (*chain.Key, Places) {
 	if l.Places == nil {

@@ -14,7 +14,7 @@ import (
 
 func TestOpenAReplayHoldsEveryRevokedPayrollInMemory(t *testing.T) {
 	const orphans, stepsEach, rowsEach = 40, 100, 1000
-	steps := slices.Repeat([]chain.Payment{{Attached: &chain.Attachment{Room: rowsEach}}}, stepsEach)
+	steps := slices.Repeat([]chain.Payment{{Attached: &chain.Attachment{Cost: chain.Cost{Room: rowsEach}}}}, stepsEach)
 	r := newRig(t)
 	r.OnStep = func() {
 		for reading := r.Step(r.in).Read; reading != nil; reading = r.Step(r.in).Read {
