@@ -139,6 +139,8 @@ func thoroughness(evidence check.Evidence) error {
 			return fmt.Errorf("the load saw block %d become final, but the inspected nodes have blocks only up to %d", final, len(seen.Chain))
 		case len(seen.LeftOut) > 0:
 			return fmt.Errorf("%s went unchecked, being down or not ready; check again, or name the others with --nodes", strings.Join(seen.LeftOut, ", "))
+		case seen.Failures() > 0:
+			return fmt.Errorf("the nodes failed %d of the check's questions; check again", seen.Failures())
 		}
 	}
 	return nil

@@ -29,6 +29,7 @@ func TestACheckFailsIfItLeftOutNodesOrFinalBlocks(t *testing.T) {
 		"":               {Chain: make([]check.Link, 2)},
 		"only up to 1":   {Chain: make([]check.Link, 1)},
 		"http://c.test ": {Chain: make([]check.Link, 2), LeftOut: []string{"http://c.test"}},
+		"failed 3 of":    {Chain: make([]check.Link, 2), Errors: map[api.Code]int{api.CodeGone: 9, api.CodeNotFound: 9, api.CodeOverloaded: 3}},
 	} {
 		err := thoroughness(check.Evidence{Parts: []check.Part{{Record: record, Inspection: inspection}}})
 		if (err == nil) != (want == "") || (err != nil && !strings.Contains(err.Error(), want)) {

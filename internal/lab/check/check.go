@@ -150,6 +150,17 @@ func (j *judge) unchecked() []string {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Inspection != nil && p.Inspection.Trusted > 0 }) {
 		gaps = append(gaps, "the funds of senders that are no test wallets: the chain opened with other accounts too")
 	}
+	refusals := map[string]int{}
+	for _, part := range j.Parts {
+		if part.Inspection != nil {
+			for code, count := range part.Inspection.Errors {
+				refusals[string(code)] += count
+			}
+		}
+	}
+	if len(refusals) > 0 {
+		gaps = append(gaps, "the questions that nodes did not answer"+listCounts(refusals))
+	}
 	isUnended := func(job load.Job) bool { return len(job.Tries) > 0 && !job.Ended }
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return slices.ContainsFunc(p.Record.Jobs, isUnended) }) {
 		gaps = append(gaps, "the fate of some transactions: their workers had not ended when the load did")

@@ -38,6 +38,8 @@ type Inspection struct {
 	Fates      []Fate      `json:"fates"`
 	Coverage   Coverage    `json:"coverage"`
 	Violations []Violation `json:"violations"`
+	// Errors counts the unanswered questions by the nodes' codes.
+	Errors map[api.Code]int `json:"errors,omitempty"`
 }
 
 // Coverage counts what was compared with the model.
@@ -51,8 +53,18 @@ type Coverage struct {
 	Transactions int `json:"transactions_replayed,omitempty"`
 	Statements   int `json:"statements,omitempty"`
 	Records      int `json:"records,omitempty"`
-	// Unanswered counts the questions that got an error, or "not found".
+	// Unanswered counts the questions that got an error.
 	Unanswered int `json:"unanswered"`
+}
+
+// Failures counts the questions that a sound node would have answered. One may lack a receipt, or have pruned a block.
+func (s *Inspection) Failures() (count int) {
+	for code, n := range s.Errors {
+		if code != api.CodeNotFound && code != api.CodeGone {
+			count += n
+		}
+	}
+	return count
 }
 
 // A Fate is what became of a payment that the clients did not see settled.
@@ -156,7 +168,10 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	s.compareReceipts()
 	s.compareJobs()
 	s.Coverage.Transactions = s.model.entered
-	s.Coverage.Nodes, s.Coverage.Unanswered, s.Violations = len(nodes), s.unanswered, s.violations
+	s.Coverage.Nodes, s.Errors, s.Violations = len(nodes), s.unanswered, s.violations
+	for _, count := range s.Errors {
+		s.Coverage.Unanswered += count
+	}
 	s.Trusted = len(s.model.trusted)
 	return s.Inspection, ctx.Err()
 }

@@ -140,15 +140,19 @@ func describePlace(place *chain.Receipt) string {
 }
 
 // unsettledTries lists the transactions whose workers moved on from a receipt that could still change.
-func unsettledTries(r *load.Record) (ids []chain.Hash) {
+func unsettledTries(r *load.Record) (revoked, neverInBlock []chain.Hash) {
 	for _, job := range r.Jobs {
 		for _, try := range job.Tries {
-			if len(try.Trails) > 0 && !try.Last().Status.Settled() {
-				ids = append(ids, try.ID)
+			switch {
+			case len(try.Trails) == 0 || try.Last().Status.Settled():
+			case try.WasInBlock():
+				revoked = append(revoked, try.ID)
+			default:
+				neverInBlock = append(neverInBlock, try.ID)
 			}
 		}
 	}
-	return ids
+	return revoked, neverInBlock
 }
 
 // checkJobs holds the jobs' receipts to their table and to the anchor's log, and verifies their proofs.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -21,9 +24,14 @@ const (
 	sampledPayments = 5
 	// witnesses nodes are asked about each unsettled payment.
 	witnesses = 3
+	// A long outage leaves many transactions that never entered. Past mostTries the nodes share those, and they may be far away.
+	mostTries      = 5000
+	receiptsAtOnce = 16
+	// noAnswer stands for the code of a call that timed out or broke.
+	noAnswer api.Code = "no_answer"
 )
 
-// answers are what the nodes said. A question that a node can't answer, having pruned its history, is only counted.
+// answers are what the nodes said. A question that got an error is counted by its code.
 type answers struct {
 	mu         sync.Mutex
 	served     []blockAnswer
@@ -31,7 +39,7 @@ type answers struct {
 	statements map[chain.Height][]*statement
 	records    map[chain.Height][]*recordsAnswer
 	receipts   []receiptAnswer
-	unanswered int
+	unanswered map[api.Code]int
 	// sampled are the payments of the chain that every node was asked about.
 	sampled []chain.Hash
 	// pruned has their blocks, and is true of one that no node kept after the questions. A busy chain prunes between choosing and asking.
@@ -62,7 +70,7 @@ type receiptAnswer struct {
 // question comes before the replay, so that the replay can reach every height that an answer names.
 func question(ctx context.Context, client *load.Client, record *load.Record, nodes []string, statuses []api.Status) *answers {
 	a := &answers{balances: map[chain.Height][]balanceAnswer{}, statements: map[chain.Height][]*statement{},
-		records: map[chain.Height][]*recordsAnswer{}, pruned: map[chain.Height]bool{}}
+		records: map[chain.Height][]*recordsAnswer{}, pruned: map[chain.Height]bool{}, unanswered: map[api.Code]int{}}
 	lead := 0
 	for i, status := range statuses {
 		if best := statuses[lead]; status.Fork > best.Fork || (status.Fork == best.Fork && status.Height > best.Height) {
@@ -78,9 +86,16 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 	}
 	a.walker = client.Walker(leaders, record)
 	addresses := a.choose(ctx, record)
+	revoked, neverInBlock := unsettledTries(record)
+	tryWitnesses := max(witnesses, mostTries*len(nodes)/max(len(neverInBlock), 1))
 	var asking sync.WaitGroup
 	for i := range nodes {
-		ids := append(unsettledTries(record), a.sampled...)
+		ids := slices.Concat(revoked, a.sampled)
+		for k, id := range neverInBlock {
+			if (i+k)%len(nodes) < tryWitnesses {
+				ids = append(ids, id)
+			}
+		}
 		for k, payment := range record.Unsettled {
 			if (i+k)%len(nodes) < witnesses {
 				ids = append(ids, payment.ID)
@@ -213,16 +228,24 @@ func (a *answers) ask(ctx context.Context, client *load.Client, node string, sta
 }
 
 func (a *answers) askReceipts(ctx context.Context, client *load.Client, node string, status api.Status, current bool, ids []chain.Hash) {
+	var asking errgroup.Group
+	asking.SetLimit(receiptsAtOnce)
 	for _, id := range ids {
-		if receipt, err := client.Receipt(ctx, node, id); a.answered(err) && (current || receipt.Status.Settled()) {
-			a.keep(receipt.Height, func() { a.receipts = append(a.receipts, receiptAnswer{node, receipt, status}) })
-		}
+		asking.Go(func() error {
+			if receipt, err := client.Receipt(ctx, node, id); a.answered(err) && (current || receipt.Status.Settled()) {
+				a.keep(receipt.Height, func() { a.receipts = append(a.receipts, receiptAnswer{node, receipt, status}) })
+			}
+			return nil
+		})
 	}
+	_ = asking.Wait() // none fails
 }
 
 func (a *answers) answered(err error) bool {
-	if err != nil {
-		a.keep(0, func() { a.unanswered++ })
+	if refusal, refused := errors.AsType[*load.Refusal](err); refused {
+		a.keep(0, func() { a.unanswered[refusal.Cause.Code]++ })
+	} else if err != nil {
+		a.keep(0, func() { a.unanswered[noAnswer]++ })
 	}
 	return err == nil
 }

@@ -73,11 +73,11 @@ func (o *office) runRaces(ctx, sending context.Context) {
 	for n := 0; pause(sending, time.Duration(n)*raceEvery-o.now()); n++ {
 		its := races[n%len(races)]
 		r := &race{office: o, payer: o.firms[n%firms], other: o.firms[(n+1)%firms], user: o.record.officePayer(-1 - n), unit: o.wealth / poorShare, end: tx.Never}
-		o.with(func() {
-			r.index = uint32(len(o.record.Jobs))
-			o.record.Jobs = append(o.record.Jobs, Job{Kind: its.kind, Payer: r.payer.Public(), Right: &Right{}})
-		})
-		o.errand(func() {
+		o.begin(func() {
+			o.with(func() {
+				r.index = uint32(len(o.record.Jobs))
+				o.record.Jobs = append(o.record.Jobs, Job{Kind: its.kind, Payer: r.payer.Public(), Right: &Right{}})
+			})
 			its.run(r, ctx, rand.New(rand.NewPCG(o.Plan.Seed, uint64(n))))
 			r.workers.Wait()
 			r.note(func(job *Job) { job.Ended, job.Starved = ctx.Err() == nil, r.starves() })

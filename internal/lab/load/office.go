@@ -19,6 +19,8 @@ import (
 const (
 	// jobEvery is the time between two jobs, whatever the load's rate.
 	jobEvery = 100 * time.Millisecond
+	// mostOpenJobs is a minute's worth. A worker holds a connection until its transaction is final, which may be half an hour away.
+	mostOpenJobs = 600
 	// The office's firms share its jobs. Each gets this fraction of a test wallet's balance, and pays its staff.
 	firms     = 4
 	firmShare = 100
@@ -39,6 +41,18 @@ type office struct {
 	wealth uint64
 	// starved has the payers whose funding has lapsed, as it can behind a small table of orders.
 	starved sync.Map
+	// open has a token for each job or race that is under way, and proving for each proof.
+	open, proving  chan struct{}
+	carriedHeaders atomic.Int64
+}
+
+// begin starts a job, or leaves it out if too many are open.
+func (o *office) begin(job func()) {
+	select {
+	case o.open <- struct{}{}:
+		o.errand(func() { defer func() { <-o.open }(); job() })
+	default:
+	}
 }
 
 // A sheet is a job under way. Its index is in Record.Jobs.
@@ -56,7 +70,7 @@ type sheet struct {
 
 // runOffice funds the firms, and then begins one job after another until sending ends.
 func (r *run) runOffice(ctx, sending context.Context) {
-	o := &office{run: r, wealth: r.Plan.Balance / firmShare}
+	o := &office{run: r, wealth: r.Plan.Balance / firmShare, open: make(chan struct{}, mostOpenJobs), proving: make(chan struct{}, provenAtOnce)}
 	rng := rand.New(rand.NewPCG(r.Plan.Seed, math.MaxUint64))
 	for sender := uint32(r.Plan.senders()); sender > 0 && o.banker == nil; sender-- {
 		if r.purse.transacts(sender - 1) {
@@ -90,9 +104,9 @@ func (r *run) runOffice(ctx, sending context.Context) {
 			rows[i] = tx.Transfer{To: o.staff[(first+i)%staff], Amount: 1 + rng.Uint64N(100)}
 		}
 		if s.poor {
-			r.errand(func() { o.workPoor(ctx, s, o.record.officePayer(firms+n), rows) })
+			o.begin(func() { o.workPoor(ctx, s, o.record.officePayer(firms+n), rows) })
 		} else {
-			r.errand(func() { o.work(ctx, s, payer, rows) })
+			o.begin(func() { o.work(ctx, s, payer, rows) })
 		}
 	}
 }

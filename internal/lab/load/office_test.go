@@ -2,10 +2,27 @@ package load
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"harbor.example/kestrel/tx"
 )
+
+func TestJobsDoNotPileUpWhileNothingIsFinal(t *testing.T) {
+	o, final := &office{run: &run{}, open: make(chan struct{}, 3)}, make(chan struct{})
+	var begun atomic.Int32
+	job := func() { begun.Add(1); <-final }
+	for range 10 {
+		o.begin(job)
+	}
+	close(final)
+	o.tasks.Wait()
+	o.begin(job)
+	o.tasks.Wait()
+	if got := begun.Load(); got != 4 {
+		t.Errorf("%d jobs began, want three while they were held and one afterwards", got)
+	}
+}
 
 // A large chain's wallets are so poor that a payroll's rows can outweigh the payer's share of a firm.
 func TestOneTopUpCoversAPoorPayersRowsHoweverPoorTheWallets(t *testing.T) {

@@ -181,7 +181,13 @@ func (r *run) meddle(ctx context.Context, discarded []Batch, between func() bool
 		payments := r.signAgain(some)
 		r.expect(payments)
 		r.scatter(ctx, payments)
-		raced := r.unsettledIf(len(some), func(number uint32, _ *slot) bool { return slices.Contains(some, number|Respent) })
+		rivals := map[uint32]bool{}
+		for _, number := range some {
+			if number&Respent != 0 {
+				rivals[number&^Respent] = true
+			}
+		}
+		raced := r.unsettledIf(len(some), func(number uint32, _ *slot) bool { return rivals[number] })
 		r.with(func() { r.record.Traffic.Raced += len(raced) })
 		if !between() {
 			return

@@ -17,6 +17,9 @@ const (
 	refusedPause = 400 * time.Millisecond
 	// A worker asks for the proof of one in so many final receipts, and of each cancel's.
 	provenEvery = 8
+	// A proof has a header for each later batch of its carry. So workers fetch few at once, and none once the record has many such headers.
+	provenAtOnce       = 4
+	mostCarriedHeaders = 1 << 16
 )
 
 // press sends a transaction to one node after another until its fate is known, and reports whether to sign it again.
@@ -105,9 +108,12 @@ func (o *office) noteForgetful(node int, try *Try) {
 
 // prove is fetchProof for a transaction and its bytes.
 func (o *office) prove(ctx context.Context, saidFinal int, id chain.Hash) *receiptproof.Transaction {
-	for try, node := 0, saidFinal; try < proofTries; try, node = try+1, o.roster.pickEvenly() {
+	o.proving <- struct{}{}
+	defer func() { <-o.proving }()
+	for try, node := 0, saidFinal; try < proofTries && o.carriedHeaders.Load() < mostCarriedHeaders; try, node = try+1, o.roster.pickEvenly() {
 		proof, err := callJSON[receiptproof.Transaction](ctx, o.client, quickCall, o.roster.urls[node]+"/v1/transactions/"+id.String()+"/proof", nil)
 		if err == nil && (node == saidFinal || proof.Anchored != nil) {
+			o.carriedHeaders.Add(int64(max(len(proof.Batches)-1, 0)))
 			return &proof
 		}
 	}
