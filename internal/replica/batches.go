@@ -19,6 +19,7 @@ func (r *Replica) expectBatch(p *proposals.Proposal, parent chain.BatchRef) bool
 
 func (r *Replica) markStored(whole *chain.Batch) {
 	if r.basis.Chain.Add(whole.Header) {
+		r.basis.Chain.Measure(whole.Header.ID(), len(whole.Attached))
 		r.basis.Log.Debug("batch stored", "seq", whole.Header.Seq)
 		r.Upkeep.Wrote(whole.Size())
 		r.cfg.Observer.Stored(whole)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/lab/openbug"
-	"harbor.example/kestrel/internal/replica"
 )
 
 // When the site is lost, a validator that the quorum then needs is 6.6 s of work behind. Batches that it can execute
@@ -37,28 +36,4 @@ func TestOpenEachHeightsFirstBatchTakesTheWholeBacklog(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-// A replay writes the unanchored batches a second time, and a node whose disk can't take that restarts again and again.
-func TestOpenANodeKeepsTooLittleRoomToReplayTransactions(t *testing.T) {
-	t.Parallel()
-	lacksRoom := func(w *world) error {
-		n, disk := w.nodes[0], replica.Disk{Free: 1 << 30, Size: 1 << 30}
-		n.process.replica.Upkeep.SetDisk(disk)
-		w.holdProofs()
-		w.runFor(20 * time.Second)
-		w.awaitLevel(n, commitLimit)
-		kept, unanchored := statusOf(n).Disk.Needed-disk.Margin()-n.process.store.NextSnapshotBytes(), 0
-		for b := w.model.batch(n.process.watch.head.Tip.ID); b.header.Seq > w.model.checkpoint().Tip.Seq; b = b.parent {
-			unanchored += len(b.body.Body) + len(b.body.Attached)
-		}
-		if w.expect(unanchored > 0, "nothing was paid"); kept < int64(unanchored)*9/10 {
-			return fmt.Errorf("it keeps %d bytes for batches of %d", kept, unanchored)
-		}
-		return nil
-	}
-	if err := firstMiss(t, 1, "", func(p *plan) { p.epoch = time.Hour }, lacksRoom); err != nil {
-		t.Fatalf("with plain payments: %v", err)
-	}
-	openbug.Expect(t, firstMiss(t, 3, "", func(p *plan) { *p = withTransactions(*p); p.epoch = time.Hour }, lacksRoom))
 }

@@ -27,7 +27,7 @@ const (
 	earnedPerPayment = 50 * time.Microsecond
 	// HoleWait is how long an order waits on protocol 8 for a missing orphan, which may hold an earlier one of its sender's.
 	HoleWait = 5 * time.Minute
-	// MostWaiting entries make the next instalment begin after them, since a hostile old set can make any number.
+	// MostWaiting of WaitingRoom makes the next instalment begin after it, since a hostile old set can make any number of payments wait.
 	MostWaiting = 1 << 18
 
 	// arrearsNote has those of up to mostArrears forks, oldest first. Protocol 8 kept the newest few, whether or not they were open.
@@ -37,6 +37,15 @@ const (
 	// arrearsLast is how long after an instalment all the payments of its fork have expired.
 	arrearsLast = 70 * time.Minute
 )
+
+// WaitingRoom is what some items count for toward MostWaiting. Before returning holders, a transaction of any size counted as one.
+// A node's memory must count alike, or it would fill before the instalments move on.
+func WaitingRoom(items int, cost chain.Cost, resumes bool) int {
+	if resumes {
+		return cost.Room
+	}
+	return items
+}
 
 // Owed are the ledger's arrears, by rising fork.
 type Owed []chain.Arrears

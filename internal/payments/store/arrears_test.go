@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx/txtest"
 )
 
 // oweMissing begins a pause for an orphan that does not come.
@@ -189,6 +192,24 @@ func TestTooManyWaitingPaymentsMoveTheWindowOn(t *testing.T) {
 	must.Get(f.try(f.instalment(f.arrears().Window, 2)))
 	if f.want(pays, rent); !f.arrears().Owes(1) || f.arrears().Window != 2 {
 		t.Errorf("the arrears are %+v", f.arrears())
+	}
+}
+
+// A node holds only so many rows, so it could not read on past them otherwise.
+func TestTooManyWaitingRowsMoveTheWindowOn(t *testing.T) {
+	t.Parallel()
+	for _, shape := range []txtest.Shape{txtest.Rows, txtest.Imports, txtest.Passkeys} {
+		for resumes, window := range map[bool]uint64{true: 2, false: 1} {
+			f := startFork(t)
+			f.Store.AllowReturningHolders(resumes)
+			f.voter.AllowReturningHolders(resumes)
+			item := txtest.Payer{Chain: f.ChainID, Signer: keys.TestWallet("no account", 0)}.Shaped(shape, 0, f.Now.Seconds()+600)
+			f.owe(slices.Repeat([]entry{paid(item)}, ledger.MostWaiting/item.Room()+1)...)
+			f.owe(paid(f.pay(0, 1, 5, 0)))
+			if must.Get(f.try(f.instalment(1, 1))); f.arrears().Window != window {
+				t.Errorf("with %s, and protocol 9 on: %t, the arrears are %+v", shape, resumes, f.arrears())
+			}
+		}
 	}
 }
 

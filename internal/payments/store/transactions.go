@@ -57,6 +57,12 @@ func (r *rules) admitTransactions(batch *chain.Batch) error {
 	return nil
 }
 
+// AttachedBytes returns those of a stored batch's transactions. It reads no file.
+func (b *Store) AttachedBytes(id chain.Hash) int {
+	stored, _ := b.batches.get(id)
+	return max(int(stored.record.Length)-attachedOffset(int(stored.header.Count)), 0)
+}
+
 // Transaction reads the bytes of the one whose lead is at an index of a batch, or returns ErrNotFound.
 func (b *Store) Transaction(id chain.Hash, index int) ([]byte, error) {
 	transaction, err := b.batches.transaction(id, index)

@@ -275,8 +275,8 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, From: ref.Seq, Count: t.packedFor}
 			m.Peers.Pull(&t.Request, want, m.sourcesOf(b.Header, m.needAt(f, i, goal), goal))
 			room = room && (i < urgentBatches || t.Tries() > 0)
-		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && !goal.fullAfter(run) && executes:
-			next, run = append(next, ref), run+int(b.Header.Count)
+		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments*chain.EntrySize && !goal.fullAfter(run) && executes:
+			next, run = append(next, ref), run+b.Size()
 		}
 	}
 	return next
@@ -317,9 +317,9 @@ func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
 		}
 		b := m.Chain.Batch(ref.ID)
 		if f == &m.backfill && checked < backfillChecked && (b.Stage == chainstate.Checked || b.Stage == chainstate.Adding) {
-			checked += int(b.Header.Count)
+			checked += b.Size() / chain.EntrySize
 		} else {
-			payments += int(b.Header.Count)
+			payments += b.Size() / chain.EntrySize
 		}
 	}
 	if len(f.window) > size {

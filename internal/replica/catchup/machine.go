@@ -91,9 +91,7 @@ type Goal struct {
 
 func (g Goal) empty() bool { return g.Wallets == 0 }
 
-func (g Goal) fullAfter(payments int) bool {
-	return g.Room > 0 && int64(payments)*chain.EntrySize >= g.Room
-}
+func (g Goal) fullAfter(bytes int) bool { return g.Room > 0 && int64(bytes) >= g.Room }
 
 // Work is what a Step leaves for the caller's jobs.
 type Work struct {

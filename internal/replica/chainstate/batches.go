@@ -28,7 +28,12 @@ type Batch struct {
 	Stage  Stage
 	// Published says that an announced block has it.
 	Published bool
+	// Attached is the bytes of its transactions, which its header does not tell.
+	Attached uint32
 }
+
+// Size is the bytes of its content. Until its body has been checked, that leaves out its transactions' own.
+func (b Batch) Size() int { return int(b.Header.Count)*chain.EntrySize + int(b.Attached) }
 
 // Known reports that the header is.
 func (b Batch) Known() bool { return b.Stage != Unknown }
@@ -95,6 +100,14 @@ func (s *State) Note(header chain.BatchHeader) {
 	}
 }
 
+// Measure notes the bytes that are attached to a known batch.
+func (s *State) Measure(id chain.Hash, attached int) {
+	if b := s.batches[id]; attached > 0 && b.Known() {
+		b.Attached = uint32(attached)
+		s.batches[id] = b
+	}
+}
+
 // move changes a batch's stage only if it is still at from, since a job can end after the batch has moved on.
 func (s *State) move(id chain.Hash, from, to Stage) bool {
 	b := s.batches[id]
@@ -117,6 +130,7 @@ func (s *State) WrongBody(id chain.Hash) { s.move(id, Checking, Missing) }
 func (s *State) Verified(whole *chain.Batch) {
 	if id := whole.Header.ID(); s.move(id, Checking, Checked) {
 		s.bodies[id] = whole
+		s.Measure(id, len(whole.Attached))
 	}
 }
 

@@ -23,8 +23,8 @@ type Block struct {
 	Ref       reclog.Ref
 	Saved     bool
 	Certified bool
-	// Payments is a running total, set when the block is published.
-	Payments uint64
+	// Payments and Bytes are running totals of its batches' entries and sizes, set when the block is published.
+	Payments, Bytes uint64
 }
 
 // A Reader is a State that can't be written.
@@ -150,10 +150,11 @@ func (s *State) PublishNext() (added []chain.BatchHeader, ok bool, err error) {
 	}
 	s.markPublished(path, true)
 	added = make([]chain.BatchHeader, len(path))
-	next.Payments = s.blocks[s.published.Height].Payments
+	before := s.blocks[s.published.Height]
+	next.Payments, next.Bytes = before.Payments, before.Bytes
 	for i, ref := range path {
-		added[i] = s.batches[ref.ID].Header
-		next.Payments += uint64(added[i].Count)
+		b := s.batches[ref.ID]
+		added[i], next.Payments, next.Bytes = b.Header, next.Payments+uint64(b.Header.Count), next.Bytes+uint64(b.Size())
 	}
 	s.Keep(next)
 	s.published = next.Header

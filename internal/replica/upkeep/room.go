@@ -82,9 +82,10 @@ func (m *Machine) LargestWrite() int64 { return m.disk.Margin() / 4 }
 func (m *Machine) Disk() DiskStatus { return m.status }
 
 func (m *Machine) budget() budget {
+	_, unanchored := m.unanchored()
 	b := budget{
 		Disk: m.disk, mend: m.toMend, unmeasured: m.unmeasured,
-		snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredEntries()) * chain.EntrySize, wasPaused: m.status.Paused,
+		snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(unanchored), wasPaused: m.status.Paused,
 	}
 	if m.cfg.Chain.Final().Height < m.offeredUntil {
 		b.offered = m.offered
@@ -192,10 +193,15 @@ func (m *Machine) Offered(bytes int64) {
 
 // UnanchoredEntries is what a reset would roll back now.
 func (m *Machine) UnanchoredEntries() uint64 {
+	entries, _ := m.unanchored()
+	return entries
+}
+
+func (m *Machine) unanchored() (entries, bytes uint64) {
 	checkpoint := m.cfg.Anchor.Checkpoint().Height
 	if at, ok := m.cfg.Chain.Block(checkpoint); ok && checkpoint <= m.cfg.Chain.Published().Height {
 		published, _ := m.cfg.Chain.Block(m.cfg.Chain.Published().Height)
-		return published.Payments - at.Payments
+		return published.Payments - at.Payments, published.Bytes - at.Bytes
 	}
-	return 0
+	return 0, 0
 }

@@ -58,13 +58,13 @@ func (m *Machine) restartSnapshotDue(block chain.Header) bool {
 	if newest == 0 && m.cfg.Store.SnapshotBytes() > leastSnapshotGap {
 		return true // the opening balances take far longer to read
 	}
-	return m.paymentsBetween(newest, block.Height) >= restartPayments
+	return m.bytesBetween(newest, block.Height) >= restartPayments*chain.EntrySize
 }
 
-func (m *Machine) paymentsBetween(since, height chain.Height) int64 {
+func (m *Machine) bytesBetween(since, height chain.Height) int64 {
 	from, _ := m.cfg.Chain.Block(min(max(since, m.cfg.Chain.Oldest().Height), height))
 	to, _ := m.cfg.Chain.Block(height)
-	return int64(to.Payments - from.Payments)
+	return int64(to.Bytes - from.Bytes)
 }
 
 // restingSnapshotDue reports whether to take a snapshot of a checkpoint that a reset has gone back to, or may.
@@ -83,7 +83,7 @@ func (m *Machine) restingSnapshotDue(fork chain.Fork) bool {
 		since = kept[len(kept)-1]
 	}
 	// A shorter replay costs less than the snapshot would.
-	return m.paymentsBetween(since, final.Height)*chain.EntrySize > m.cfg.Store.NextSnapshotBytes()/4
+	return m.bytesBetween(since, final.Height) > m.cfg.Store.NextSnapshotBytes()/4
 }
 
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
@@ -129,6 +129,7 @@ func (m *Machine) endsPeriod(before, tip chain.BatchRef) bool {
 
 // endsStretch reports whether a batch ends an aligned run of gap bytes. The run's length is the largest power
 // of two that divides the batch's number, so no count since the last snapshot is needed, which nodes might not share.
+// For the same reason it goes by headers, which leave out transactions' own bytes. restartSnapshotDue counts those.
 func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf func(chain.Hash) (chain.BatchHeader, bool)) bool {
 	header, known := last, true
 	for left := min(last.Seq&-last.Seq, longest); left > 0 && known; left-- {
@@ -265,7 +266,7 @@ func (m *Machine) loanIsBrief(loan chain.BatchRef) bool {
 // bytesSince measures the payments from the head's tip down to a batch.
 func bytesSince(s *chainstate.State, seq uint64) (bytes int64) {
 	for b := s.Batch(s.Head().Tip.ID); b.Known() && b.Header.Seq > seq; b = s.Batch(b.Header.Parent) {
-		bytes += int64(b.Header.Count) * chain.EntrySize
+		bytes += int64(b.Size())
 	}
 	return bytes
 }

@@ -30,6 +30,8 @@ func (s *Switch) OpenChain() error {
 		} else {
 			s.Chain.Add(header)
 		}
+		id := header.ID()
+		s.Chain.Measure(id, s.Store.AttachedBytes(id))
 	}
 	valid, best, err := s.loadBlocks()
 	if err != nil || !s.BlockLog.IsOpen() {

@@ -12,7 +12,7 @@ type knownBatches struct{ *chainstate.State }
 func (k knownBatches) Find(id chain.Hash) (view.Batch, bool) {
 	b := k.Batch(id)
 	return view.Batch{
-		Header: b.Header, Stored: b.OnDisk(), Published: b.Published, InHand: b.InHand() && !b.OnDisk(),
+		Header: b.Header, Attached: int(b.Attached), Stored: b.OnDisk(), Published: b.Published, InHand: b.InHand() && !b.OnDisk(),
 		Borrowed: b.Stage != chainstate.Stored, Passed: b.Header.Seq <= k.Final().Tip.Seq,
 	}, b.Known()
 }

@@ -14,7 +14,7 @@ import (
 
 // replayTries returns the instalments that may come next. due says that a fresh batch would.
 func (p *Proposer) replayTries(due bool) []replay.Try {
-	return p.Orphans.Replay.Turn.Tries(replay.Round{Due: due, Failed: p.slowRounds, Room: int(p.Upkeep.LargestWrite() / chain.EntrySize)})
+	return p.Orphans.Replay.Turn.Tries(replay.Round{Due: due, Failed: p.slowRounds, Bytes: int(p.Upkeep.LargestWrite())})
 }
 
 // proposeInstalment proposes the first of some tries that brings the replay further. If none does, the turn goes on.

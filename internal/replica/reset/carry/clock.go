@@ -11,7 +11,7 @@ const (
 	// reportWait outlasts the 4 s by which validators' views of the anchor may differ.
 	reportWait = 4500 * time.Millisecond
 	// fetchWait is how far a download of claimed batches may fall behind before it is given up.
-	// Each batch that arrives buys back a second, or longer if it is large.
+	// Each batch that arrives buys back a second, or longer if it has the bytes of many payments.
 	fetchWait       = 8 * time.Second
 	fetchPerBatch   = time.Second
 	fetchPerPayment = 25 * time.Microsecond
@@ -56,7 +56,7 @@ func (c *clock) earn(h holdings, credit *view.Credit, path []chain.BatchRef) {
 		if h.lent(ref) || !h.Holds(ref) {
 			return
 		}
-		earned := time.Duration(b.Header.Count) * fetchPerPayment
+		earned := time.Duration(b.Size()) * fetchPerPayment / chain.EntrySize
 		left := credit.BuyBack(c.behind+c.onLoan, earned, fetchPerBatch-earned)
 		c.credited, c.spent = ref.Seq, c.spent-(c.behind+c.onLoan-left)
 		c.behind, c.onLoan = max(left-c.onLoan, 0), min(left, c.onLoan)

@@ -156,7 +156,7 @@ func (f *Fetcher) fetchBatch(b *parted, from []*reports.Reporter, paymentsAhead 
 		return
 	}
 	retry := retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment
-	sources := peers.Sources{Claims: f.table.Serves, Bytes: int(b.header.Count) * chain.EntrySize, Draw: func(willing func(*peers.Peer) bool) []*peers.Peer {
+	sources := peers.Sources{Claims: f.table.Serves, Bytes: b.size, Draw: func(willing func(*peers.Peer) bool) []*peers.Peer {
 		return f.drawSources(b, slices.DeleteFunc(from, func(p *reports.Reporter) bool { return !willing(f.table.Get(p.Key)) }), retry)
 	}}
 	if f.ledger.Owed.Pauses() || (f.arrived == 0 && now.Sub(cmp.Or(f.offeredAt, now)) < firstHurry) {
@@ -230,7 +230,7 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		}
 		return
 	case err == nil:
-		b.body = batch
+		b.body, b.size = batch, max(b.size, batch.Size())
 		if slices.Contains(b.doubted, p) {
 			p.Failures = max(p.Failures-doubt, 0)
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// largestBatch can be built and checked well within a round.
 	largestBatch = 1 << 17
-	// mostHeld payments are in memory: all that an instalment may find waiting, and two batches ahead of them.
+	// mostHeld is the room of the payments in memory: all that an instalment may find waiting, and two batches ahead of them.
 	mostHeld = ledger.MostWaiting + 2*largestBatch
 	// mostServed are kept whole for peers.
 	mostServed = 2 * mostHeld
@@ -117,15 +117,15 @@ func (m *memory) fit() {
 		case used >= mostHeld:
 			b.body = nil
 		case b.open != nil:
-			used, m.held = used+b.open.Len(), m.held+b.open.Len()
+			used, m.held = used+ledger.WaitingRoom(b.open.Len(), b.open.Cost(), m.in.Resumes), m.held+b.open.Len()
 		case b.isInHand():
-			used += int(b.header.Count)
+			used += b.unread()
 			fallthrough
 		default:
 			m.wanted = append(m.wanted, b)
 		}
 		if b.body != nil {
-			if served += b.body.Len(); served > mostServed && b.open != nil {
+			if served += b.unread(); served > mostServed && b.open != nil {
 				b.body = nil
 			}
 		}
@@ -133,7 +133,7 @@ func (m *memory) fit() {
 	for _, l := range m.lines { // peers must read a settled orphan too, until the ledger has left it behind
 		for _, b := range slices.Backward(l.batches) {
 			if b.settled && b.body != nil {
-				if served += b.body.Len(); served > mostServed {
+				if served += b.unread(); served > mostServed {
 					b.body = nil
 				}
 			}
@@ -154,7 +154,7 @@ func (m *memory) nextReading() *Reading {
 		if room <= 0 || !b.isInHand() {
 			continue
 		}
-		chosen, batches, room = append(chosen, b.parted), append(batches, chain.Batch{Header: b.header}), room-int(b.header.Count)
+		chosen, batches, room = append(chosen, b.parted), append(batches, chain.Batch{Header: b.header}), room-b.unread()
 		if b.body != nil {
 			batches[len(batches)-1] = *b.body
 		}
@@ -220,7 +220,7 @@ func (m *memory) noteReview(review *Review, chosen []*parted, left []*ledger.Orp
 		if b.open != review.Orphans[i] {
 			continue
 		}
-		m.changed, open = m.changed || left[i] != b.open || left[i].Len() == 0, open+left[i].Len()
+		m.changed, open = m.changed || left[i] != b.open || left[i].Len() == 0, open+left[i].Cost().Room
 		b.open, b.reviewed = left[i], true
 		if b.open.Len() == 0 {
 			b.open, b.settled = nil, true

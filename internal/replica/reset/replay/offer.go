@@ -90,7 +90,7 @@ func (o *Offer) Body(id chain.Hash) *chain.Batch {
 // Bytes returns about the size of a parted batch, or 0.
 func (o *Offer) Bytes(id chain.Hash) int {
 	if b := o.known[id]; b != nil {
-		return int(b.header.Count) * chain.EntrySize
+		return b.size
 	}
 	return 0
 }

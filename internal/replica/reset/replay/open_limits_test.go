@@ -3,43 +3,12 @@ package replay
 import (
 	"fmt"
 	"runtime"
-	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
-	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/peer/wire"
 )
-
-func TestOpenAReplayHoldsEveryRevokedPayrollInMemory(t *testing.T) {
-	const orphans, stepsEach, rowsEach = 40, 100, 1000
-	steps := slices.Repeat([]chain.Payment{{Attached: &chain.Attachment{Cost: chain.Cost{Room: rowsEach}}}}, stepsEach)
-	r := newRig(t)
-	r.OnStep = func() {
-		for reading := r.Step(r.in).Read; reading != nil; reading = r.Step(r.in).Read {
-			var reads []Read
-			for _, b := range reading.Batches {
-				reads = append(reads, Read{Orphan: &ledger.Orphan{Seq: b.Header.Seq, Lot: ledger.Lot{Payments: steps}}})
-			}
-			reading.Done(reads)
-		}
-	}
-	r.part(orphans, stepsEach*rowsEach, true)
-	rows := 0
-	for _, b := range r.known {
-		if b.open != nil {
-			rows += b.open.Room()
-		}
-	}
-	var wrong error
-	if rows == 0 {
-		t.Fatal("it read nothing")
-	} else if rows > mostHeld+largestBatch {
-		wrong = fmt.Errorf("it holds %d rows, and would hold %d plain payments", rows, mostHeld)
-	}
-	openbug.Expect(t, wrong)
-}
 
 // Allocation stands in for time, which a busy machine would blur.
 func TestOpenEachOrphanThatArrivesCostsAWalkOfThemAll(t *testing.T) {

@@ -20,6 +20,8 @@ type parted struct {
 	// stored says that it is on disk, and body is one that has come from a peer and been checked.
 	stored bool
 	body   *chain.Batch
+	// size is the bytes of its content. Until it is in hand, that leaves out its transactions' own.
+	size int
 	// open is nil until it is read, and reviewed says that a ledger has since found payments in it that may yet enter.
 	open     *ledger.Orphan
 	reviewed bool
@@ -35,6 +37,9 @@ type parted struct {
 	traced int
 	request
 }
+
+// unread is about the room that it will take once it is read.
+func (b *parted) unread() int { return b.size / chain.EntrySize }
 
 func (b *parted) isRead() bool { return b.settled || b.open != nil }
 
@@ -153,7 +158,7 @@ func (p *plan) partedAt(ref chain.BatchRef) (_ *parted, lacked bool) {
 	if _, met := p.onChain[ref]; met || !found || b.Header.Seq != ref.Seq {
 		return nil, !met && !found && len(p.headers) < chain.MostOrphans
 	}
-	p.known[ref.ID], p.untold = &parted{id: ref.ID, header: b.Header, stored: b.Stored, settled: b.Header.Count == 0}, p.untold+1
+	p.known[ref.ID], p.untold = &parted{id: ref.ID, header: b.Header, size: b.Size(), stored: b.Stored, settled: b.Header.Count == 0}, p.untold+1
 	return p.known[ref.ID], false
 }
 

@@ -31,6 +31,8 @@ type rig struct {
 	rules    chain.RuleBook
 	// closed has the numbers of the orphans in which the ledger leaves nothing open.
 	closed map[uint64]bool
+	// items, if set, are those of every orphan.
+	items []chain.Payment
 	// These gather the outputs.
 	asks     []peers.Ask
 	read     []uint64
@@ -74,7 +76,11 @@ func (r *rig) doReading(reading *Reading) {
 	var reads []Read
 	for _, b := range reading.Batches {
 		r.read = append(r.read, b.Header.Seq)
-		reads = append(reads, Read{Orphan: &ledger.Orphan{Seq: b.Header.Seq, Lot: ledger.Lot{Payments: noPayments[:b.Header.Count]}}})
+		items := r.items
+		if items == nil {
+			items = noPayments[:b.Header.Count]
+		}
+		reads = append(reads, Read{Orphan: &ledger.Orphan{Seq: b.Header.Seq, Lot: ledger.Lot{Payments: items}}})
 	}
 	reading.Done(reads)
 }

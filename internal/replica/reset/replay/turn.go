@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -43,8 +44,8 @@ type Round struct {
 	Due bool
 	// Failed counts the rounds of this height that have failed with their proposers there.
 	Failed int
-	// Room is how many payments the disk can take at once, or 0 for any number.
-	Room int
+	// Bytes is how many the disk can take at once, or 0 for any number.
+	Bytes int
 }
 
 // A Turn chooses a proposer's instalments.
@@ -90,7 +91,7 @@ func (t *Turn) Vain(parent chain.BatchRef, tries []Try) {
 	for _, try := range tries {
 		t.vain = append(t.vain, try.Instalment)
 		for _, o := range try.Orphans {
-			payments += o.Len()
+			payments += o.Cost().Room
 		}
 	}
 	t.restUntil, t.version = t.view.Now.Add(time.Duration(payments)*restPerPayment), t.version+1
@@ -286,21 +287,23 @@ func (t *Turn) windows(l *line, a *chain.Arrears, in chain.Instalment, round Rou
 
 // window reads on from an instalment's first orphan, as far as a quorum has, and one batch's worth of new ones at most.
 func (t *Turn) window(l *line, a *chain.Arrears, in chain.Instalment, round Round) Try {
-	room := min(largestBatch, chain.ReplayLimit(t.ledger.Book.Rules().MaxBatch), cmp.Or(round.Room, largestBatch))
-	if room >>= 2 * round.Failed; round.Failed > 1 {
+	if round.Failed > 1 {
 		return Try{Instalment: in}
 	}
+	room := min(largestBatch, chain.ReplayLimit(t.ledger.Book.Rules().MaxBatch)) >> (2 * round.Failed)
+	bytes := cmp.Or(round.Bytes, math.MaxInt) >> (2 * round.Failed)
 	var seqs []uint64
 	reach := uint64(0)
 	for _, seq := range a.Owed(in.First, a.Tip.Seq) {
 		if seq > reach {
 			reach = t.readByQuorum(l, seq)
 		}
-		if room <= 0 || seq > reach || !l.isRead(seq) {
+		if min(room, bytes) <= 0 || seq > reach || !l.isRead(seq) {
 			break
 		}
 		if b := l.at(seq); b != nil && b.open != nil && seq >= a.Next {
-			if room -= b.open.Len(); room < 0 && len(seqs) > 0 && in.Last >= a.Next {
+			cost := b.open.Cost()
+			if room, bytes = room-cost.Room, bytes-cost.Bytes; min(room, bytes) < 0 && len(seqs) > 0 && in.Last >= a.Next {
 				break
 			}
 		}

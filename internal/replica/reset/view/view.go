@@ -37,7 +37,12 @@ type Batch struct {
 	InHand bool
 	// Passed says that the anchored state is at its number, or beyond.
 	Passed bool
+	// Attached is the bytes of its transactions, once its body has been checked.
+	Attached int
 }
+
+// Size is the bytes of its content, as far as they are known.
+func (b Batch) Size() int { return int(b.Header.Count)*chain.EntrySize + b.Attached }
 
 // A View is where a node stands. Only the reset machine changes it.
 type View struct {
