@@ -18,8 +18,13 @@ type ending struct {
 	forces, forced bool
 	// lapses lets the entry have its ordinary result. Until its last call, it pays for no account that another is awaiting to open.
 	lapses, last bool
-	// awaiting has the accounts that waiting entries would pay.
-	awaiting map[chain.Key]bool
+	// awaiting has the accounts that waiting entries would pay, and the most that those would bring each.
+	awaiting map[chain.Key]uint64
+}
+
+func (n *ending) awaits(account chain.Key) bool {
+	_, awaits := n.awaiting[account]
+	return awaits
 }
 
 // decide takes what would ordinarily come of an entry. It returns whether the entry pays, or why it waits.
@@ -31,7 +36,7 @@ func (n *ending) decide(p *chain.Payment, ifPaid chain.Result, covered bool) (pa
 	case n.had == chain.Failed && n.forces:
 		n.forced = true
 		return false, ""
-	case n.lapses && (n.last || !opensAnew || !n.awaiting[p.To]):
+	case n.lapses && (n.last || !opensAnew || !n.awaits(p.To)):
 		return covered, ""
 	}
 	return false, "it would not end as it did"
@@ -57,7 +62,7 @@ func (j *judgement) feeAgain(fee uint64) (uint64, tx.Refusal) {
 	}
 	for i := range j.step.Transfers {
 		if to := &j.step.Transfers[i].To; j.resolve(j.payees[i], to) == absent {
-			awaited = awaited || n.awaiting[*to]
+			awaited = awaited || n.awaits(*to)
 		} else if j.mayOpenAgain(*to) {
 			mayOpen[*to] = true
 		}

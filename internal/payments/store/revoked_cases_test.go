@@ -183,6 +183,33 @@ var revokedStories = map[string]func(*newFork){
 		f.want(pays, order)
 		f.want(waits, funded)
 	},
+	"an order passes the hole once a payment that needs its money is about to expire, and so does the order that funds that": func(f *newFork) {
+		loan, wage, other := f.order(3, "loan", 0, 2000), f.order(0, "wage", 1, balance+1000), f.order(4, "other", 2, 5)
+		rent := f.pay(1, 2, 2*balance+900, 0)
+		rent.Expires = f.Now.Add(6 * time.Minute).Seconds()
+		rent = f.Signed(rent)
+		f.owe(paid(f.pay(5, 6, 1, 0)))
+		f.owe(paid(loan), paid(other), paid(wage), paid(rent))
+		f.missing[1] = true
+		f.replay(15)
+		f.skip(5 * time.Minute)
+		f.replay(5)
+		f.want(waits, loan, wage, rent)
+		f.replay(15)
+		f.want(pays, loan, wage, rent)
+		f.want(waits, other)
+	},
+	"a payment waits behind another sender's gap only if what is stuck there could cover it": func(f *newFork) {
+		stuck, covered, short, next := f.pay(0, 1, 100, 1), f.pay(1, 3, balance+99, 0), f.pay(2, 3, balance+100, 0), f.pay(2, 3, 5, 1)
+		f.owe(paid(stuck), paid(f.pay(0, 2, 100, 2)), paid(covered), paid(short), paid(next))
+		f.replay(3)
+		f.want(waits, stuck, covered)
+		f.want(fails, short)
+		f.want(pays, next)
+		f.fresh(f.pay(0, 0, 1, 0))
+		f.replay(1)
+		f.want(pays, stuck, covered)
+	},
 	"one whose money never comes fails only at its last call, and its sender's next does not expire behind it": func(f *newFork) {
 		funded, next := f.pay(3, 1, balance+5, 0), f.pay(3, 1, 5, 1)
 		f.owe(paid(f.pay(4, 3, 100, 0)))
