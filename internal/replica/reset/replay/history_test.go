@@ -29,3 +29,15 @@ func TestOrphansThatWereTakenForCarriedComeBackWithTheirHolder(t *testing.T) {
 		t.Errorf("it holds %d payments, and tries %+v", r.Held(), tried)
 	}
 }
+
+// Nobody serves the headers of settled orphans, so a node that restarts never gets them again.
+func TestOrphansThatTheArrearsHaveSettledAreNotLacked(t *testing.T) {
+	r := newRig(t)
+	headers, _ := r.part(3, 4, false)
+	if r.owe(headers, func(*chain.Arrears) {}); !r.LacksOrphans() {
+		t.Error("it lacks no orphan while all are owed")
+	}
+	if r.owe(headers, func(a *chain.Arrears) { a.Next = a.Tip.Seq + 1 }); r.LacksOrphans() || !r.LacksHeaders() {
+		t.Error("it lacks orphans that are settled, or has their headers")
+	}
+}

@@ -201,7 +201,13 @@ func (m *Machine) Busy() bool {
 
 // LacksOrphans reports that some certified batch is off the chain, and that this node can't tell which payments it holds.
 func (m *Machine) LacksOrphans() bool {
-	return m.replan || m.LacksHeaders() || m.count().lacks || m.count().unread || m.memory.reading
+	return m.replan || (m.LacksHeaders() && slices.ContainsFunc(m.lines, m.mayOweUntraced)) || m.count().lacks || m.count().unread || m.memory.reading
+}
+
+// mayOweUntraced reports that a line lacks headers, and that the arrears have not settled their numbers. Nobody need serve those of settled orphans.
+func (m *Machine) mayOweUntraced(l *line) bool {
+	a := m.ledger.Owed.Of(l.fork)
+	return !l.whole && (a == nil || a.FirstOwed(a.From) < l.first())
 }
 
 // LacksHeaders reports that some certificate's batches can't be listed yet.
