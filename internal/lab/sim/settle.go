@@ -8,11 +8,14 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/rules"
-	"harbor.example/kestrel/internal/replica/reset/reports"
 )
 
-// settlementLimit is for a whole cluster that is well again. No promise gives a figure.
-const settlementLimit = 3 * time.Minute
+const (
+	// settlementLimit is for a whole cluster that is well again. No promise gives a figure.
+	settlementLimit = 3 * time.Minute
+	// followEvery spaces out the looks at payments that wait for longer.
+	followEvery = 5 * time.Second
+)
 
 func (w *world) healAll() {
 	w.endFaults()
@@ -25,30 +28,15 @@ func (w *world) healAll() {
 	w.connect(func(n *node) bool { return !n.faulty() })
 }
 
-// demandSettlement heals everything. Then each payment that the cluster owes
-// must enter a block, with no client sending it again, and every node must catch up.
+// demandSettlement heals everything. Then each payment that the cluster owes must enter a block, with no client
+// sending it again, and every node must catch up. One that has cause to wait is followed to its end.
 func (w *world) demandSettlement() {
 	w.healAll()
 	m, fork := w.model, w.model.fork()
-	limit := w.now.Add(settlementLimit)
-	lacking := func(excused func(*payment) bool) string {
-		if head := m.head(); head.Fork != m.fork() || head.Carrying || head.Cursor != uint64(len(m.postedIn)) {
-			return "the chain is at " + describeBlock(head)
-		}
-		if pay := w.owedPayment(excused); pay != nil {
-			return fmt.Sprintf("%s payment %s, which was in %d batches, could enter a batch", pay.Kind(), short(pay.id), len(pay.places))
-		}
-		return ""
-	}
-	for lacking(nil) != "" {
-		if w.now > limit {
-			if lacks := lacking(w.mayAwaitOrphans); lacks != "" {
-				w.fail(checkSettlement, "%s\n%s", lacks, w.describeNodes())
-			}
-			break
-		}
+	for limit := w.now.Add(settlementLimit); w.unsettled(nil) != "" && w.now <= limit; {
 		w.runFor(250 * time.Millisecond)
 	}
+	followed := w.followExcused()
 	goal := m.head()
 	w.await("every node catches up", func() string {
 		if fork != m.fork() {
@@ -63,6 +51,66 @@ func (w *world) demandSettlement() {
 	})
 	w.demandTree()
 	w.auditReceipts()
+	w.demandReports(followed)
+}
+
+// unsettled says what the chain has yet to do, or "". excused may be nil.
+func (w *world) unsettled(excused func(*payment) bool) string {
+	m := w.model
+	if head := m.head(); head.Fork != m.fork() || head.Carrying || head.Cursor != uint64(len(m.postedIn)) {
+		return "the chain is at " + describeBlock(head)
+	}
+	if pay := w.owedPayment(excused); pay != nil {
+		return fmt.Sprintf("%s payment %s, which was in %d batches, could enter a batch", pay.Kind(), short(pay.id), len(pay.places))
+	}
+	return ""
+}
+
+// followExcused runs until each payment that is still owed has entered, or final data rules it out. All must have cause
+// to wait now. Later one may lack it for as long as a commit takes, since the end of one lets the next go on.
+func (w *world) followExcused() (followed []*payment) {
+	excused := func(pay *payment) bool {
+		if !w.mayWait(pay) {
+			return false
+		}
+		if !slices.Contains(followed, pay) {
+			w.counts["a waiting payment was followed to its end"]++
+			followed = append(followed, pay)
+		}
+		return true
+	}
+	isOpen := func(pay *payment) bool {
+		_, entered := pay.placeIn(w.model.batch(w.model.head().Tip.ID))
+		return !entered && len(pay.dropReasons(w.model.batch(w.model.checkpoint().Tip.ID))) == 0
+	}
+	for due := w.now; ; w.runFor(followEvery) {
+		lacks := w.unsettled(excused)
+		if i := slices.IndexFunc(followed, func(pay *payment) bool { return pay.ExpiredAt(w.now.Add(-settlementLimit)) && isOpen(pay) }); i >= 0 {
+			w.fail(checkSettlement, "no final batch shows that payment %s has expired\n%s", short(followed[i].id), w.describeNodes())
+		}
+		switch {
+		case lacks != "" && w.now >= due:
+			w.fail(checkSettlement, "%s\n%s", lacks, w.describeNodes())
+		case lacks == "" && !slices.ContainsFunc(followed, isOpen):
+			return followed
+		case lacks == "":
+			due = w.now.Add(followEvery + commitLimit)
+		}
+	}
+}
+
+// demandReports has some honest node say that each of the payments which never entered was dropped.
+func (w *world) demandReports(followed []*payment) {
+	tip := w.model.batch(w.model.head().Tip.ID)
+	for _, pay := range followed {
+		reports := func(n *node) bool {
+			receipt, known := n.process.askReceipt(pay)
+			return known && receipt.Status == chain.StatusDropped
+		}
+		if _, entered := pay.placeIn(tip); !entered && !slices.ContainsFunc(w.nodesWhere((*node).honest), reports) {
+			w.fail(checkSettlement, "payment %s waited until it could enter no more, and no node says so", short(pay.id))
+		}
+	}
 }
 
 // await runs until nothing is lacking.
@@ -72,29 +120,6 @@ func (w *world) await(check string, lacking func() string) {
 			w.fail(check, "%s\n%s", lacking(), w.describeNodes())
 		}
 	}
-}
-
-// mayAwaitOrphans reports that a payment may wait for as long as it lives, for orphans which are missing or for an old set's reports.
-func (w *world) mayAwaitOrphans(pay *payment) bool {
-	tip := w.model.batch(w.model.head().Tip.ID)
-	if w.isBehindAHole(pay, tip) {
-		return true
-	}
-	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
-	if !uncovered || w.model.fork() == 0 {
-		return false
-	}
-	return slices.ContainsFunc(w.nodesWhere((*node).running), func(n *node) bool {
-		if !n.honest() || !n.process.replica.Status().Voting {
-			return false
-		}
-		if pay.Kind() == chain.KindNonce {
-			return slices.ContainsFunc(n.process.store.HeadOwed(), func(a chain.Arrears) bool { return a.Lacks() })
-		}
-		its := n.process.replica.Orphans
-		unheard := its.Reports.QuorumTold() == reports.Untold || its.Replay.LacksOrphans()
-		return pay.Kind() == chain.KindOrder && unheard && pay.Since() <= w.model.current().opened.Add(time.Minute).Seconds()
-	})
 }
 
 // owedPayment finds one that could enter the next batch, and that the cluster owes. excused may be nil.

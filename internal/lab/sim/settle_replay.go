@@ -3,9 +3,78 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
+
+// mayWait reports that a payment has cause to wait for as long as it lives. It asks no node what that knows.
+func (w *world) mayWait(pay *payment) bool {
+	m := w.model
+	tip := m.batch(m.head().Tip.ID)
+	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
+	predates := pay.Kind() == chain.KindOrder && pay.Since() <= m.current().opened.Add(time.Minute).Seconds()
+	switch {
+	case m.fork() == 0:
+		return false
+	case w.isRivalOfAnUncoveredOne(pay, tip):
+		return true
+	case w.isBehindAHole(pay, tip), uncovered && pay.Kind() == chain.KindNonce:
+		return m.hasLostOrphan(tip) || w.hasPrunedCarry(tip)
+	}
+	return uncovered && predates && (m.hasLostOrphan(tip) || w.hasPrunedCarry(tip) || m.hasSilentOldSet())
+}
+
+// hasLostOrphan reports that some certified batch is off the chain, and that no honest node which announced it has kept its disk.
+func (m *model) hasLostOrphan(tip *batchState) bool {
+	for at, block := range m.decided {
+		if at.fork >= m.fork() || m.isOnChain(block.Tip, tip) {
+			continue
+		}
+		held := slices.ContainsFunc(m.forks[at.fork].blocks, func(b *committedBlock) bool {
+			return b != nil && b.Height >= at.height && slices.ContainsFunc(b.witnesses, func(s witness) bool { return s.intact() && s.node.honest() })
+		})
+		if !held {
+			return true
+		}
+	}
+	return false
+}
+
+// hasPrunedCarry reports that a validator's disk no longer has a batch which a reset carried. It can't tell that from a missing orphan.
+func (w *world) hasPrunedCarry(tip *batchState) bool {
+	m, set := w.model, w.members.latest()
+	for at, block := range m.decided {
+		if at.fork >= m.fork() || !m.isOnChain(block.Tip, tip) || block.Tip.Seq <= m.forks[at.fork+1].base.Tip.Seq {
+			continue
+		}
+		for _, n := range w.nodesWhere((*node).running) {
+			if _, err := n.process.store.Batch(block.Tip.ID); err != nil && set.Has(n.id) && n.honest() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *model) isOnChain(ref chain.BatchRef, tip *batchState) bool {
+	state := m.batches[ref.ID]
+	return state != nil && tip.extends(state)
+}
+
+// hasSilentOldSet reports that some set has signed on an abandoned fork, and has no quorum of honest nodes left to say what.
+func (m *model) hasSilentOldSet() bool {
+	answers := func(key chain.Key) bool { return slices.ContainsFunc(m.w.byKey[key], (*node).honest) }
+	return slices.ContainsFunc(m.w.members.sets, func(set *chain.Set) bool { return !set.IsQuorum(set.StakeOf(answers)) })
+}
+
+// isRivalOfAnUncoveredOne reports that a new payment would take the nonce of a revoked one which waits for its money.
+func (w *world) isRivalOfAnUncoveredOne(pay *payment, tip *batchState) bool {
+	return len(pay.places) == 0 && pay.Kind() == chain.KindNonce && slices.ContainsFunc(w.wallets.payments, func(other *payment) bool {
+		return other.From == pay.From && other.Kind() == chain.KindNonce && other.Nonce == pay.Nonce && len(other.places) > 0 &&
+			w.mayEnter(other, tip) && (w.awaitsItsMoney(other, tip) || w.mayWait(other))
+	})
+}
 
 // arrearsAt returns the arrears that still list the orphan at a place after a batch, or else the batch that took it off
 // their list, if any. Each fork numbers its orphans alike, so only arrears whose tip descends from that one count.
@@ -76,7 +145,7 @@ func (w *world) wasLeftOut(pay *payment, tip *batchState) bool {
 	})
 }
 
-// isBehindARevokedOne reports that an earlier one of its sender's payments, or one whose nonce it would take, waits in the arrears, for a nonce or for its money.
+// isBehindARevokedOne reports that an earlier one of its sender's payments waits in the arrears, for a nonce or for its money.
 func (w *world) isBehindARevokedOne(pay *payment, tip *batchState) bool {
 	isListed := func(at place) bool {
 		listing, _ := w.model.arrearsAt(tip, at)
@@ -87,8 +156,7 @@ func (w *world) isBehindARevokedOne(pay *payment, tip *batchState) bool {
 			return false
 		}
 		_, entered := other.placeIn(tip)
-		rivals := len(pay.places) == 0 && pay.Kind() == chain.KindNonce && other.Kind() == chain.KindNonce && other.Nonce == pay.Nonce
-		return !entered && (rivals || other.mayPrecede(pay)) && w.mayYetEnter(other, tip) && (!w.mayEnter(other, tip) || other.Amount+tip.rules.Fee > tip.accounts[other.From].Balance)
+		return !entered && other.mayPrecede(pay) && w.mayYetEnter(other, tip) && (!w.mayEnter(other, tip) || other.Amount+tip.rules.Fee > tip.accounts[other.From].Balance)
 	})
 }
 
