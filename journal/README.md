@@ -101,6 +101,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [cost-of-a-pass](cost-of-a-pass.md): a pass of the loop looks only at the peers that changed.
 - [busy-quick-blocks](busy-quick-blocks.md): what holds 25,000 a second back among 150, and the peak beside the last release.
 - [sudden-load](sudden-load.md): why a rush stalled a quiet chain, the budget for offers, and what holds 100,000 a second back.
+- [a-batchs-limit](a-batchs-limit.md): a batch fits the speeds that its proposer and a quorum have measured.
 - [tracks](tracks.md): collectors that follow distance, for votes, batches and runs.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.

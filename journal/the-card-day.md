@@ -41,7 +41,7 @@ The survivors held 70.1% of the stake, so a quorum could spare 3.4%. When the si
 
 Hardly a payment committed for 19 s, until about 6 s after the site was back. **A batch's size does not follow what the last failed round has shown,** so the backlog feeds itself. The first run had survivors that were behind too, and recovered within 10 s. We did not trace the mute site's 7.6 s, and take it for the same cause.
 
-The mend to try is a limit on a height's first batch that halves after each round which fails with its proposal seen, and grows again with each commit. It was not built.
+Batches now have [a limit that outlasts a height](a-batchs-limit.md).
 
 ## What else stands in the way
 

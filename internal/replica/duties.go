@@ -74,7 +74,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Progress.Config = progress.Config{
 		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.lanes.Disk, Signing: r.signing, Cores: r.backlog,
-		Height: &r.Height, Orphans: &r.Orphans,
+		Speed: r.lanes.Speed, Height: &r.Height, Orphans: &r.Orphans,
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}
 	r.Mandates.Config = mandate.Config{
@@ -114,7 +114,7 @@ func (r *Replica) joinDuties() {
 	r.Courier.Config = courier.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread,
 		Checker: r.checker, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height, Orphans: &r.Orphans, Progress: &r.Progress,
-		Mandates: &r.Mandates, DirectBytes: cfg.DirectBytes, Stored: r.markStored, Built: r.Propose.ProposeBuilt,
+		Mandates: &r.Mandates, Speed: r.lanes.Speed, DirectBytes: cfg.DirectBytes, Stored: r.markStored, Built: r.Propose.ProposeBuilt,
 	}
 	r.Propose.Config = propose.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Signing: r.signing, Peers: r.Peers, Proposals: r.proposals,

@@ -219,7 +219,7 @@ func (r *Replica) openProposals() {
 func (r *Replica) openLedger() {
 	r.ledger = headstate.New(headstate.Config{
 		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Store: r.cfg.Store, Log: r.basis.Log, Stored: r.markStored, Invalid: r.markInvalid,
-		Settle: r.Courier.Settle,
+		Settle: r.Courier.Settle, Speed: r.lanes.Speed,
 		LoanChanged: func() {
 			r.catchUp.Retrace()
 			r.Orphans.CarryChanged()

@@ -63,8 +63,9 @@ var samples = map[string]*Message{
 	"instalment":    About(Round{Proposal: full[*Proposal]()}),
 	"partshare":     About(full[*Part]().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
 	"bundleshare":   About(full[*Bundle]().Over(Share{Shard: full[*shard.Shard](), Relay: true})),
-	"news":          withoutTracks(withoutCall(full[News]())).Alone(),
+	"news":          withoutTracks(withoutLaterWords(full[News]())).Alone(),
 	"calls":         News{Status: &Status{Calls: true}}.Alone(),
+	"speed":         News{Status: &Status{Speed: 9}}.Alone(),
 	"turns":         News{Status: &Status{Turns: full[Turns]()}}.Alone(),
 	"both":          News{Status: &Status{}}.With(&Want{}),
 }
@@ -109,8 +110,8 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 	}
 }
 
-func withoutCall(n News) News {
-	n.Status.Calls = false
+func withoutLaterWords(n News) News {
+	n.Status.Calls, n.Status.Speed = false, 0
 	return n
 }
 

@@ -42,6 +42,8 @@ type Status struct {
 	Turns Turns `json:"turns,omitzero"`
 	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
 	Swamped bool `json:"swamped,omitempty"`
+	// Speed is how many entries it executes and stores in a second, or 0 if it does not know. Proposers fit their batches to a quorum's.
+	Speed uint64 `json:"speed,omitempty"`
 	// Vouches are carried tips that it has on disk with all before them, and whose states it serves.
 	Vouches []chain.BatchRef `json:"vouches,omitempty"`
 	// Custody is set while it holds a carry of Fork that is not anchored.

@@ -44,9 +44,12 @@ func (m *Machine) add(refs []chain.BatchRef, skipped bool) {
 		return err
 	}, func() {
 		m.adding--
+		entries := 0
 		for _, whole := range run[:added] {
+			entries += int(whole.Header.Count)
 			m.cfg.Stored(whole)
 		}
+		m.cfg.Speed.Note(entries, m.cfg.Speed.LastJob())
 		if refusal != nil && m.cfg.Chain.Batch(refs[added].ID).Stage == chainstate.Adding {
 			m.cfg.Invalid(refs[added], refusal)
 		}

@@ -31,6 +31,7 @@ type Config struct {
 	Chain *chainstate.State
 	Store Store
 	Log   *slog.Logger
+	Speed *jobs.Speed
 	// Settle is called as a move starts, and returns the job to run once the state has reached tip.
 	Settle func(tip chain.BatchRef) jobs.Job
 	// Stored and Invalid give the outcome of each batch that was executed.

@@ -32,8 +32,9 @@ func newRig() *rig {
 	r := &rig{Queue: jobstest.New()}
 	r.made, r.known = chainstatetest.New(3)
 	r.made.Commit(r.known, 3)
+	gauges, _ := jobs.NewGauges(nil, nil)
 	r.m = New(Config{
-		Jobs: r.Runner, Chain: r.known, Store: r, Log: slog.New(slog.DiscardHandler),
+		Jobs: r.Runner, Chain: r.known, Store: r, Log: slog.New(slog.DiscardHandler), Speed: gauges.Speed,
 		Settle: func(tip chain.BatchRef) jobs.Job {
 			return func() func() { return func() { r.settled = append(r.settled, tip.Seq) } }
 		},

@@ -24,14 +24,21 @@ type Gauge struct {
 	// These are the first and last sightings of a late job in the newest spell.
 	firstLate, lastLate chain.Time
 	lasted              bool
+	// took is how long the job that ended last had the lane, and endedAt when that was.
+	took    time.Duration
+	endedAt chain.Time
 }
 
 // Gauges time the lanes that a vote waits for.
-type Gauges struct{ Disk, ledger *Gauge }
+type Gauges struct {
+	Disk, ledger *Gauge
+	Speed        *Speed
+}
 
 // NewGauges also returns the Runner whose jobs they time.
 func NewGauges(clock *alarm.Alarm, start func(Lane, Job)) (*Gauges, *Runner) {
-	g := &Gauges{GaugeOn(clock), GaugeOn(clock)}
+	disk, ledger := GaugeOn(clock), GaugeOn(clock)
+	g := &Gauges{disk, ledger, &Speed{disk: disk, ledger: ledger}}
 	timing := [Parallel + 1]*Gauge{Durable: g.Disk, Ledger: g.ledger}
 	return g, New(func(lane Lane, job Job) {
 		if gauge := timing[lane]; gauge != nil {
@@ -60,7 +67,8 @@ func (g *Gauge) Begin() { g.given = append(g.given, g.clock.Now()) }
 // End notes that the oldest work is done.
 func (g *Gauge) End() {
 	g.look()
-	g.given = g.given[1:]
+	now := g.clock.Now()
+	g.took, g.endedAt, g.given = now.Sub(max(g.given[0], g.endedAt)), now, g.given[1:]
 }
 
 func (g *Gauge) timed(job Job) Job {

@@ -77,6 +77,7 @@ type Table struct {
 	tempo        chainstate.Tempo
 	slow         bool
 	swamped      bool
+	speed        uint64
 	listening    listening
 	probation    probation
 }

@@ -60,7 +60,7 @@ func (s *Streamer) giveUpAhead(t *streamTurn) {
 
 // newLineup allows for the parent's payments, if those are still among the offers.
 func (s *Streamer) newLineup(batch Batch, ration ledger.Ration) *pool.Lineup {
-	most := min(batch.Limit, s.mostSpelled(batch.FailedRounds))
+	most := min(batch.Limit, s.mostSpelled())
 	budget, binds := s.runs.traffic.offerBudget(batch.Parent, batch.Time)
 	if batch.Entered != nil {
 		ration.Overdrafts, ration.Openings = 2*ration.Overdrafts, 2*ration.Openings

@@ -3,6 +3,7 @@ package spread
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -27,7 +28,8 @@ type Work struct {
 	trailing int
 	withheld []pack.Slot
 	// Done must be called on the loop afterwards, with the draft, the batch if that is finished, or the reason why it can't go on.
-	Done func(*store.Draft, *chain.Batch, error)
+	// It takes the job's time, and returns the entries and the time of all the draft's parts so far.
+	Done func(*store.Draft, *chain.Batch, error, time.Duration) (read int, took time.Duration)
 }
 
 // Drafting is what the streams need done now.
@@ -111,9 +113,8 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})
 	}
-	given := r.Clock.Now()
-	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
-		s.took += r.Clock.Now().Sub(given)
+	w.Done = func(draft *store.Draft, built *chain.Batch, err error, took time.Duration) (int, time.Duration) {
+		s.took += took
 		for _, served := range w.Servings {
 			s.read += served.Entered + len(served.Skipped)
 		}
@@ -135,6 +136,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 			s.draft = draft
 			s.next++
 		}
+		return s.read, s.took
 	}
 	return w
 }

@@ -90,7 +90,7 @@ func TestInABacklogOnePartHasTheCancelsAndNoneFallsBehindWhatItEnds(t *testing.T
 		if got := w.Servings[0].Payments; !slices.Equal(got, spelled) || (len(w.Servings) > 1) != namesRuns {
 			t.Fatalf("%s spells out %d payments and names %d runs", name, len(got), len(w.Servings)-1)
 		}
-		w.Done(nil, nil, nil)
+		w.Done(nil, nil, nil, 0)
 	}
 	stranded := pay(1<<22, 0)
 	offer(append(slices.Clone(idle), stranded, single.Void(since), row.Stop(since))...)
@@ -116,7 +116,7 @@ func TestALastPartAddsToABacklogsBatchOnlyIfThereIsTime(t *testing.T) {
 		first := r.follow(nil)
 		r.execute(first)
 		r.Wait(firstPartTook)
-		first.Done(nil, nil, nil)
+		first.Done(nil, nil, nil, firstPartTook)
 		r.Streamer.LastPart(due, r.planner)()()
 		if last := r.follow(nil); !last.Last || (len(last.Servings) > 1) != adds {
 			t.Errorf("after a first part of %s, the last names %d runs", firstPartTook, len(last.Servings)-1)

@@ -53,11 +53,11 @@ func TestASwampedNodeSendsAndIsSentOnlyAFewOffers(t *testing.T) {
 
 func TestTheThirdTryIsSmallWhileAValidatorIsSwamped(t *testing.T) {
 	for swamped, shrunk := range map[bool][]int{false: {1, 1, 1, 4, 16, 64}, true: {1, 1, 16, 16, 16, 64}} {
-		r := newEqualRig()
-		usual, _ := r.Streamer.Whole(Batch{})
+		r := newRigOf(self, 1<<19, equalStakes...)
+		usual, _ := r.Streamer.Whole(Batch{Limit: r.Streamer.Limit(0)})
 		r.Say(1, wire.Status{Voting: true, Swamped: swamped})
 		for failed, by := range shrunk {
-			if most, _ := r.Streamer.Whole(Batch{FailedRounds: failed}); most != usual/by {
+			if most, _ := r.Streamer.Whole(Batch{Limit: r.Streamer.Limit(failed)}); most != usual/by {
 				t.Errorf("swamped %t, after %d failed rounds: a batch may take %d of the usual %d", swamped, failed, most, usual)
 			}
 		}
@@ -65,9 +65,9 @@ func TestTheThirdTryIsSmallWhileAValidatorIsSwamped(t *testing.T) {
 }
 
 func TestTheThirdTryTakesNoLargeRunsWhileAValidatorIsSwamped(t *testing.T) {
-	r := newEqualRig()
+	r := newRigOf(self, 1024, equalStakes...)
 	r.Say(1, wire.Status{Voting: true, Swamped: true})
-	small, _ := r.Streamer.Whole(Batch{FailedRounds: 2})
+	small, _ := r.Streamer.Whole(Batch{Limit: r.Streamer.Limit(2)})
 	r.show(1, runOf(0, small, 0))
 	if r.checkRuns(); r.Streamer.RunsWouldSwamp(2) {
 		t.Error("runs that fit are too much")

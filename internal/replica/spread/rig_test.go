@@ -255,7 +255,7 @@ func (r *rig) commitUnconfirmed() int {
 	r.lastPart()
 	w := r.follow(nil)
 	batch := r.nextBatch(len(r.execute(w)))
-	w.Done(nil, &chain.Batch{Header: batch}, nil)
+	w.Done(nil, &chain.Batch{Header: batch}, nil, 0)
 	r.Streamer.Close()
 	r.settle(batch)
 	return int(batch.Count)

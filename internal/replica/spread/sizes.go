@@ -1,11 +1,5 @@
 package spread
 
-import (
-	"slices"
-
-	"harbor.example/kestrel/chain"
-)
-
 const (
 	// leastBatch stands in for a smaller max_batch.
 	leastBatch = 1024
@@ -33,20 +27,8 @@ func (c *Config) runsAtOnce() int { return 4 * c.unit() }
 // payments to the proposer saves a hop, and a packet from every owner to every node. See journal/owners.md.
 func (c *Config) busyFrom() int { return 2 * c.unit() }
 
-// mostSpelled is how many payments a proposer sends itself, in parts or in a whole batch. It is what a quiet
-// chain gathers in a few failed rounds. More of those lower it, since the size may be why they fail.
-func (c *Config) mostSpelled(failedRounds int) int {
-	if c.strained(failedRounds) {
-		failedRounds = max(failedRounds, 4)
-	}
-	return 8 * c.unit() >> min(2*max(failedRounds-2, 0), 10)
-}
-
-// strained reports that rounds keep failing while a validator is swamped. That one may be the only way to others,
-// and passes a batch on only once it has checked it. Each try then takes seconds, so the next must be small.
-func (c *Config) strained(failedRounds int) bool {
-	return failedRounds >= 2 && slices.ContainsFunc(c.Turns.Set().Voters(), func(v chain.Validator) bool { return c.Peers.Swamped(v.Key) })
-}
+// mostSpelled is how many payments a proposer sends itself, in parts or in a whole batch. It is what a quiet chain gathers in a few failed rounds.
+func (c *Config) mostSpelled() int { return 8 * c.unit() }
 
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
 func (c *Config) mostOffered() int { return c.busyFrom() }

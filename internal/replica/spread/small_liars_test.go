@@ -59,7 +59,7 @@ func (r *rig) hostileTurn(t *testing.T, bodies ...[]byte) {
 	r.takePart(t, plan.shardsUnder(&wire.Part{Streamer: proposer, Height: 1, Shards: plan.layout}).ToAll)
 	w := r.follow(nil)
 	batch := r.nextBatch(len(r.execute(w)))
-	w.Done(nil, &chain.Batch{Header: batch}, nil)
+	w.Done(nil, &chain.Batch{Header: batch}, nil, 0)
 	r.settle(batch)
 }
 

@@ -65,7 +65,7 @@ func TestNeitherAFailedRoundNorASecondCopyUsesUpTheRoomForVoids(t *testing.T) {
 			r.Streamer.cut(r.Streamer.present(), Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: c.limit}, r.planner, part == 1)()()
 			w := r.follow(nil)
 			got = append(got, r.execute(w)...)
-			w.Done(nil, nil, nil)
+			w.Done(nil, nil, nil, 0)
 		}
 		if voids := len(slices.DeleteFunc(got, func(p chain.Payment) bool { return !p.IsVoid() })); voids != maxBatch {
 			t.Errorf("after %s, the batch has %d voids of %d", name, voids, maxBatch)
@@ -149,7 +149,7 @@ func TestAStandInWinsInABatchThatIsSentWhole(t *testing.T) {
 	r.show(2, body)
 	r.checkRuns()
 	r.Runs.OnStandIns(peerstest.Key(2), &wire.StandIns{Run: pack.Name(body), Payments: new(dearer(pay(1, 1))).Append(nil)})
-	most, read := r.Streamer.Whole(Batch{})
+	most, read := r.Streamer.Whole(Batch{Limit: maxBatch})
 	lots, _ := read()
 	lineup := r.cfg.Pool.NewLineup(r.Clock.Now(), most, ledger.Ration{})
 	lineup.Add(lots...)
@@ -188,7 +188,7 @@ func TestAnOlderRivalStaysOutWhileTheNewerWaitsForARation(t *testing.T) {
 	}
 	for _, standIns := range []wire.StandIns{withheld, {Payments: overdraft.Append(nil)}} {
 		r := lead(standIns)
-		most, read := r.Streamer.Whole(Batch{})
+		most, read := r.Streamer.Whole(Batch{Limit: maxBatch})
 		lots, _ := read()
 		lineup := r.cfg.Pool.NewLineup(r.Clock.Now(), most, ledger.Ration{})
 		lineup.Add(lots...)

@@ -34,6 +34,9 @@ type Streamer struct {
 	turn     *streamTurn
 	// ahead is the next height's first turn, or one that this node is heir to, once that has been begun.
 	ahead *streamTurn
+	// fits is what a quorum could execute in a turn, as the round at fitsAt began.
+	fits   int
+	fitsAt chain.Position
 }
 
 type streamTurn struct {
@@ -89,12 +92,6 @@ func (s *Streamer) Streams() bool {
 		return false
 	}
 	return t.offers != nil || (!s.Pool.Paused() && (len(s.runs.live) > 0 || s.tray.unread(t.at)+s.tray.waiting >= s.leastPart()))
-}
-
-// RunsWouldSwamp reports that the next batch must be smaller than runs would make it.
-// A voter that gets no parts checks all their payments, and every voter checks their stand-ins.
-func (s *Streamer) RunsWouldSwamp(failedRounds int) bool {
-	return s.strained(failedRounds) && s.runs.ready > s.mostSpelled(failedRounds)
 }
 
 func (s *Streamer) leastPart() int { return min(leastPart, (s.maxBatch()+maxParts-1)/maxParts) }
@@ -277,13 +274,13 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 	}
 	offers := s.tray.read(s.present().at, s.lastCheck())
 	var runs []namedRun
-	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0) && s.reach.isBriefed(); i++ {
+	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled() && s.reach.isBriefed(); i++ {
 		if held := s.runs.live[i]; s.runs.mayPropose(held) {
 			runs, count = append(runs, namedRun{held, *held.lot}), count+held.room
 		}
 	}
 	checkStandIns := s.runs.checkStandIns(runs)
-	return s.mostSpelled(batch.FailedRounds), func() ([]ledger.Lot, func()) {
+	return min(batch.Limit, s.mostSpelled()), func() ([]ledger.Lot, func()) {
 		lots, done := offers()
 		standIns, withheld, barForgers := checkStandIns()
 		lots = append(lots, standIns...)

@@ -85,7 +85,7 @@ func (t *traffic) noteBatch(batch chain.BatchHeader, inRuns int) {
 	if !t.busy && isQuick(t.Turns.Interval()) && load >= t.busyFrom() {
 		t.overflowedAt = t.Clock.Now()
 	}
-	if t.AlwaysBusy || load >= t.busyFrom() || (t.busy && load+inRuns >= t.busyFrom()*3/4) || count >= t.mostSpelled(0)*3/4 || t.isFull(count) {
+	if t.AlwaysBusy || load >= t.busyFrom() || (t.busy && load+inRuns >= t.busyFrom()*3/4) || count >= t.mostSpelled()*3/4 || t.isFull(count) {
 		t.busy, t.busyAt = true, t.Clock.Now()
 	} else if t.Clock.Now().Sub(t.busyAt) > staysBusy {
 		t.busy = false

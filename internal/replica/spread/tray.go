@@ -32,7 +32,7 @@ type offers struct {
 }
 
 func newTray(cfg Config, forgers *forgers) *Tray {
-	return &Tray{inbox: inbox{Config: cfg, forgers: forgers, limit: func() int { return cfg.mostSpelled(0) }}}
+	return &Tray{inbox: inbox{Config: cfg, forgers: forgers, limit: cfg.mostSpelled}}
 }
 
 // OnOffer takes a peer's payments, unchecked.

@@ -33,6 +33,7 @@ type Config struct {
 	Checker *checker.Checker
 	Ledger  *headstate.Machine
 	Upkeep  *upkeep.Machine
+	Speed   *jobs.Speed
 
 	Height   *height.Current
 	Orphans  *orphans.Orphans

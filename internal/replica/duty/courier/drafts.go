@@ -58,7 +58,7 @@ func (c *Courier) executePart(work spread.Work) {
 		}
 		return err
 	}, func() {
-		work.Done(draft, built, refusal)
+		c.Speed.Note(work.Done(draft, built, refusal, c.Speed.LastJob()))
 		if built == nil {
 			return
 		}

@@ -29,6 +29,7 @@ type Config struct {
 	Disk    *jobs.Gauge
 	Signing *signer.Queue
 	Cores   *jobs.Backlog
+	Speed   *jobs.Speed
 
 	Height  *height.Current
 	Orphans *orphans.Orphans
@@ -92,6 +93,7 @@ func (m *Meter) BringsOrphans() bool { return m.Carrying() || m.Orphans.Replay.B
 // NoteOwnPace gives up no turn in a carry or the replay, since this node may be the only one with the orphans.
 func (m *Meter) NoteOwnPace() {
 	m.Peers.SetSwamped(m.Cores.Swamped())
+	m.Peers.SetSpeed(m.Speed.PerSecond())
 	holdsOrphans, unfit := m.BringsOrphans(), m.Disk.Slow() || m.Signing.Slow() || m.Peers.OnProbation(m.Own)
 	if holdsOrphans || unfit || !m.Height.Set.Has(m.Self) {
 		m.trail = jobs.Trail{} // it would say nothing of a validator's cores

@@ -24,7 +24,7 @@ func (p *Proposer) CutAhead() {
 		return
 	}
 	p.Log.Debug("batch due", "seq", tip.Seq+1, "ahead", true)
-	batch := spread.Batch{Parent: tip, Time: p.Now(), Limit: p.Pool.Rules().MaxBatch, Proposes: true}
+	batch := spread.Batch{Parent: tip, Time: p.Now(), Limit: p.Spread.Streamer.Limit(0), Proposes: true}
 	batch.Entered = func() ([]chain.Hash, error) {
 		stored, err := p.Store.Batch(tip.ID)
 		if err != nil {

@@ -42,7 +42,7 @@ func (p *Proposer) proposeFresh(early bool) {
 		return
 	}
 	p.takeTurn()
-	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(p.due()), "streamed", streams)
+	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(p.due()), "streamed", streams, "limit", p.Spread.Streamer.Limit(p.slowRounds))
 	if streams {
 		batch := p.comingBatch(p.Now())
 		batch.ReadyBy, batch.Proposes = p.turnBegan().Add(proposeBy+mostOverrun), p.mayProposeByPart()
@@ -60,9 +60,7 @@ func (p *Proposer) mayStream() bool {
 }
 
 func (p *Proposer) comingBatch(at chain.Time) spread.Batch {
-	// Earlier batches may have been too much to build, spread or check in time.
-	limit := max(p.Pool.Rules().MaxBatch>>min(p.slowRounds, 4), 1)
-	return spread.Batch{Parent: p.Chain.Head().Tip, Time: at, Limit: limit, FailedRounds: p.slowRounds}
+	return spread.Batch{Parent: p.Chain.Head().Tip, Time: at, Limit: p.Spread.Streamer.Limit(p.slowRounds), FailedRounds: p.slowRounds}
 }
 
 func (p *Proposer) streamAhead() {
@@ -86,7 +84,7 @@ func (p *Proposer) gathered() bool {
 	}
 	if p.streams() && p.Spread.Streamer.Backlogged() {
 		// Voters wait only so long after the last part, so that does not go ahead of the ledger either.
-		return p.Clock.Reached(p.turnBegan().Add(min(streamPatience, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
+		return p.Clock.Reached(p.turnBegan().Add(min(spread.WorkInATurn, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
 	}
 	unready := p.Spread.Offerer.Owes() || (!p.Carrying() && p.Spread.Streamer.Unready(began))
 	return !unready || p.Clock.Reached(began.Add(p.checkPatience()))

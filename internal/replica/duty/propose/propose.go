@@ -62,10 +62,8 @@ const (
 	tipPatience = 500 * time.Millisecond
 	// longestCheckWait is how long it waits for a backlog of payments to be checked.
 	longestCheckWait = 250 * time.Millisecond
-	// It streams a backlog for up to streamPatience, since votes and the ledger's move take about as long whatever
-	// the batch. But it aims to propose by proposeBy, which leaves slower voters half a second.
-	streamPatience = 700 * time.Millisecond
-	proposeBy      = time.Second
+	// It streams a backlog for up to spread.WorkInATurn, but aims to propose by proposeBy, which leaves slower voters half a second.
+	proposeBy = time.Second
 	// mostOverrun is how far past that its last part may take it, if its pace has fallen.
 	mostOverrun = 200 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.

@@ -1,0 +1,51 @@
+//go:build faults
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// loseASiteAfterARush has one validator take longer than the others by some share. A second after a rush a
+// site is lost, so that the quorum needs that one. It returns the p99 to a commit in the 10 s that follow.
+func loseASiteAfterARush(t *testing.T, seed uint64, slowerBy float64, beforeRush func(*world)) (p99 time.Duration) {
+	t.Helper()
+	const usual, rush = 1000, 4000
+	shape := func(p *plan) {
+		cardDay(10, 100*time.Microsecond)(p)
+		p.maxBatch, p.extraWallets, p.alwaysBusy = 1<<15, 4000, true
+	}
+	once(t, seed, shape, func(w *world) {
+		lost, slow := w.site(0), w.site(3)[0]
+		slow.slowerBy = slowerBy
+		crowd := w.gatherCrowd()
+		crowd.shunned = append(w.site(0), slow)
+		crowd.offer(usual, 2*time.Second)
+		beforeRush(w)
+		crowd.offer(rush, 5*time.Second)
+		crowd.offer(usual, time.Second)
+		w.cut(lost, false, false)
+		began := w.now
+		w.runFor(30 * time.Second)
+		crowd.stopped = true
+		p99 = crowd.wait(0.99, began, began.Add(10*time.Second))
+	})
+	return p99
+}
+
+// Nothing becomes final, so the slow validator checks every signature, and is 6.6 s of work behind when the site is lost.
+// Batches that it can execute within a round clear the backlog in under 15 s.
+func TestBatchesFitTheQuorumThatALostSiteLeaves(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p99 := loseASiteAfterARush(t, seed, 5, func(w *world) { w.holdProofs() })
+			if t.Logf("the p99 is %s", describeWait(p99)); p99 > 17*time.Second {
+				t.Error("that is too long")
+			}
+		})
+	}
+}
