@@ -93,7 +93,7 @@ func (r *Replica) joinDuties() {
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
 		Progress: &r.Progress, Publish: &r.Publish, Kept: r.Poll.Kept, Challenge: cfg.Challenge, Request: r.request,
-		Upkeep: r.Upkeep, CompletesQuorum: r.completesQuorum, Stuck: r.lanes.Stuck,
+		Upkeep: r.Upkeep, CompletesQuorum: r.completesQuorum, Lanes: r.lanes,
 	}
 	r.Refill.Config = refill.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Dir: cfg.Data, BlockLog: r.blockLog, Peers: r.Peers, Upkeep: r.Upkeep,

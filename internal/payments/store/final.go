@@ -24,67 +24,107 @@ func (b *Store) finalAt() chain.BatchRef {
 // Finalize moves the final state to an anchored block, whose batches are stored.
 // It does nothing if the final state is already there or past it.
 func (b *Store) Finalize(block chain.Header) error {
+	_, err := b.FinalizeAtLeast(block, func() chain.Header { return block })
+	return err
+}
+
+// FinalizeAtLeast is Finalize, but goes on to the block that newest returns if that spares it the execution of
+// the batches, and returns where it went. It asks again as it goes, since a proof may land meanwhile.
+func (b *Store) FinalizeAtLeast(block chain.Header, newest func() chain.Header) (chain.Header, error) {
 	if block.Tip.Seq > 0 {
 		if err := b.LoadOpening(); err != nil {
-			return err
+			return block, err
 		}
 	}
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if block.Height <= b.finalBlock.Height {
-		return nil
+		return block, nil
 	}
 	final := b.final.Load()
 	path, ok := b.batches.path(final.At(), block.Tip)
 	if !ok {
-		return fmt.Errorf("no stored batches lead from final batch %d to batch %d of anchored block %d",
+		return block, fmt.Errorf("no stored batches lead from final batch %d to batch %d of anchored block %d",
 			final.At().Seq, block.Tip.Seq, block.Height)
 	}
 	payments, notePassed := b.paymentsToExecute(path), b.watchFloor(final)
-	leapt := payments*accountsPerPayment > final.Differing() && b.leap(final, block)
-	notePassed()
-	b.oldSpans.save()
-	if !leapt && len(path) > finalizeRun && payments > final.Size() {
-		// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
-		b.finalMu.Lock()
-		b.lastFinal.Store(final.Still())
-		b.finalMu.Unlock()
-		defer b.lastFinal.Store(nil)
-	}
-	for b.finalBlock != block {
-		run := path[:min(len(path), finalizeRun)]
-		if err := b.advance(final, run, block, notePassed); err != nil {
-			return err
+	defer b.lastFinal.Store(nil)
+	for b.finalBlock.Height < block.Height {
+		if quickerToCopy(final, payments) && (b.leapToBlock(final, block) || b.leapPast(final, block, newest())) {
+			notePassed()
+			b.oldSpans.save()
+			break
+		}
+		if final.At() == b.finalBlock.Tip && len(path) > finalizeRun && payments > final.Size() {
+			// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
+			b.finalMu.Lock()
+			b.lastFinal.Store(final.Still())
+			b.finalMu.Unlock()
+		}
+		run := b.leapToHead(final, path)
+		if len(run) > 0 {
+			notePassed()
+		} else {
+			run = path[:min(len(path), finalizeRun)]
+			if err := b.advance(final, run, block, notePassed); err != nil {
+				return block, err
+			}
 		}
 		b.oldSpans.save()
-		path = path[len(run):]
+		path, payments = path[len(run):], payments-b.paymentsToExecute(run)
 	}
-	b.changes.dropThrough(block.Tip.Seq)
-	b.rules.dropThrough(block.Tip.Seq)
-	if !b.saving.TryLock() {
-		return nil // the saved head goes later
-	}
-	defer b.saving.Unlock()
-	b.dropSavedHead()
-	return nil
+	b.changes.dropThrough(b.finalBlock.Tip.Seq)
+	b.rules.dropThrough(b.finalBlock.Tip.Seq)
+	return b.finalBlock, nil
 }
 
-// leap takes the final state to a block without executing the batches between,
-// if the head is only a little past it. So it is when a deep reset's carry is anchored.
-func (b *Store) leap(final *ledger.State, block chain.Header) bool {
+func quickerToCopy(final *ledger.State, payments int) bool {
+	return payments*accountsPerPayment > final.Differing()
+}
+
+// leapToBlock works if the head is only a little past the block. So it is when a deep reset's carry is anchored.
+func (b *Store) leapToBlock(final *ledger.State, block chain.Header) bool {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	leapt := final.LeapTo(block.Tip, b.head.Load(), func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
-		path, ok := b.batches.path(block.Tip, head)
+	if !b.leap(final, block.Tip) {
+		return false
+	}
+	b.finalBlock = block
+	return true
+}
+
+// leapPast is for a head that came from a later saved state, or has left the block far behind.
+func (b *Store) leapPast(final *ledger.State, block, later chain.Header) bool {
+	return later.Height > block.Height && b.batches.descends(block.Tip, later.Tip) && b.leapToBlock(final, later)
+}
+
+// leapToHead is for a head that is still on its way along a path, as it is after a start. It returns the batches that it has skipped.
+func (b *Store) leapToHead(final *ledger.State, path []chain.BatchRef) (skipped []chain.BatchRef) {
+	_, _, head := b.Head(b.rules.first.FeeAccount)
+	if head.Seq <= final.At().Seq || head.Seq >= final.At().Seq+uint64(len(path)) {
+		return nil
+	}
+	skipped = path[:head.Seq-final.At().Seq]
+	if skipped[len(skipped)-1] != head || !quickerToCopy(final, b.paymentsToExecute(skipped)) {
+		return nil
+	}
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	if !b.leap(final, head) {
+		return nil
+	}
+	return skipped
+}
+
+// leap takes the final state to a batch without executing those between, if the head's changes since are at hand. It needs finalMu.
+func (b *Store) leap(final *ledger.State, to chain.BatchRef) bool {
+	return final.LeapTo(to, b.head.Load(), func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
+		path, ok := b.batches.path(to, head)
 		for _, ref := range path {
 			changes = append(changes, b.changes.get(ref))
 		}
 		return changes, ok && !slices.Contains(changes, nil)
 	})
-	if leapt {
-		b.finalBlock = block
-	}
-	return leapt
 }
 
 // paymentsToExecute counts the payments in the batches whose changes are no longer at hand.

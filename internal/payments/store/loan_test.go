@@ -125,7 +125,7 @@ func TestSavedHeadIsOnlyAShortcut(t *testing.T) {
 		damaged := dir.Clone()
 		must.Pass(t, disk.Replace(damaged, name, disk.Bytes(flip(40)(must.Get(disk.ReadAll(damaged, name))))))
 		again = w.openDeferred(t, damaged)
-		if len(again.Repairs()) != 1 || again.SavedHead() != 0 {
+		if len(again.Repairs()) != 1 || again.SavedHead().Seq != 0 {
 			t.Errorf("a damaged head gave the repairs %v", again.Repairs())
 		}
 		addAll(t, again, line)
@@ -133,7 +133,7 @@ func TestSavedHeadIsOnlyAShortcut(t *testing.T) {
 		w.wantState(t, again.Head, line[8])
 
 		addAll(t, b, line)
-		must.Pass(t, b.Finalize(line[7].block()))
+		must.Pass(t, b.Finalize(line[7].block()), b.Snapshot())
 		if names := must.Get(dir.List()); slices.Contains(names, name) || slices.Contains(names, headName(6).String()) {
 			t.Errorf("the folder still has %v", names)
 		}

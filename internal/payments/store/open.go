@@ -235,7 +235,7 @@ func (b *Store) loadGenesis(g *chain.Genesis, hadState bool) error {
 		b.deferOpening()
 		return nil
 	}
-	state, err := b.opening.read(&ledger.Loader{}, b.rules.first)
+	state, err := b.readOpening(&ledger.Loader{})
 	if err != nil {
 		return err
 	}

@@ -57,9 +57,12 @@ type opening struct {
 	blank *ledger.State
 }
 
-func (o *opening) read(loader *ledger.Loader, rules chain.LedgerRules) (*ledger.State, error) {
+func (b *Store) readOpening(loader *ledger.Loader) (*ledger.State, error) {
+	o := &b.opening
 	defer o.close()
-	state, err := loader.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
+	b.effort.begin()
+	defer b.effort.end()
+	state, err := loader.Open(ledger.WithProgress(ledger.ReadOpening(pausingReader{o.file, &b.effort}), o.progress), b.rules.first, o.genesis.Header().Tip)
 	if err != nil {
 		return nil, fmt.Errorf("opening balances: %w", err)
 	}
@@ -114,7 +117,7 @@ func (b *Store) LoadOpening() error {
 			runtime.GC()
 		}
 	}
-	state, err := b.opening.read(b.newLoader(0), b.rules.first)
+	state, err := b.readOpening(b.newLoader(0))
 	if err != nil {
 		return err
 	}

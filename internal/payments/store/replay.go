@@ -46,6 +46,8 @@ func (b *Store) replay(state *ledger.State, path []chain.BatchRef, applied func(
 }
 
 func (b *Store) execute(state *ledger.State, batch *chain.Batch) error {
+	b.effort.begin()
+	defer b.effort.end()
 	change, err := state.Execute(batch)
 	if err != nil {
 		return fmt.Errorf("stored batch %d no longer executes: %w", batch.Header.Seq, err)
@@ -64,6 +66,8 @@ func (b *Store) checkRoot(state *ledger.State) error {
 	if !ok {
 		return settled(state.At()) // it was pruned
 	}
+	b.effort.begin()
+	defer b.effort.end()
 	return sameRoot(state.Root(), header)
 }
 

@@ -31,6 +31,8 @@ func (b *Store) build(loader *ledger.Loader, batch chain.BatchHeader) (*ledger.S
 			return nil, err
 		}
 	}
+	b.effort.begin()
+	defer b.effort.end()
 	state, err := loader.LoadAfter(final, batch.Ref())
 	if !errors.Is(err, ledger.ErrUnrelated) {
 		return state, err
@@ -46,6 +48,8 @@ func (b *Store) writeAndBuild(d *Download, loader *ledger.Loader, w io.Writer, m
 	var writeErr error
 	cores.Beside(m.Total >= leastBeside, func() {
 		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
+			b.effort.begin()
+			defer b.effort.end()
 			return loader.Run(buf, r, i), d.hashes[i]
 		})
 	}, func() {
@@ -107,7 +111,7 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	b.install(d.block, d.batch, state)
 	b.unmended.Store(nil)
 	b.noteUnmended(unsaved)
-	b.dropSavedHead()
+	b.dropPassedHead()
 	if err := b.checkRoot(b.own); err != nil {
 		return err
 	}

@@ -48,9 +48,7 @@ func (b *Store) SpareBytes() int64 {
 func (b *Store) keepOneSnapshot() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
-	if seq := b.savedHead.Swap(0); seq != 0 {
-		b.removeHead(seq)
-	}
+	b.replaceSavedHead(chain.BatchRef{})
 	if !b.Damaged() {
 		b.noteUnmended(b.checkBeforeSparesGo())
 	}

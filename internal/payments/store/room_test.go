@@ -117,12 +117,12 @@ func TestASavedHeadGoesForRoom(t *testing.T) {
 	w, dir, line := sample(t)
 	b := w.open(t, dir)
 	must.Pass(t, b.SaveHead(must.Get(b.Freeze(line[8].ref()))))
-	if w.open(t, dir.Clone()).SavedHead() == 0 {
+	if w.open(t, dir.Clone()).SavedHead().Seq == 0 {
 		t.Fatal("no head was saved")
 	}
 	must.Get(b.Shed(Room{Lacking: 1 << 30}))
 	b = w.open(t, dir)
-	if b.SavedHead() != 0 {
+	if b.SavedHead().Seq != 0 {
 		t.Error("a disk that is short of room keeps the saved head")
 	}
 	must.Pass(t, b.MoveTo(line[8].ref()))

@@ -9,11 +9,16 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// SavedHead returns the Seq of the batch whose state SaveHead has on disk, or 0.
-func (b *Store) SavedHead() uint64 { return b.savedHead.Load() }
+// SavedHead returns the batch whose state SaveHead has on disk, or zero.
+func (b *Store) SavedHead() chain.BatchRef {
+	if saved := b.savedHead.Load(); saved != nil {
+		return *saved
+	}
+	return chain.BatchRef{}
+}
 
 // SaveHead writes a view in place of the last, so that a start need not execute the batches up to it, or have them.
-// Both states may move meanwhile. The file is only a shortcut, and goes once the final state has reached it.
+// Both states may move meanwhile. The file is only a shortcut, and goes once a snapshot has reached it.
 func (b *Store) SaveHead(v *View) error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
@@ -29,23 +34,21 @@ func (b *Store) SaveHead(v *View) error {
 	if err := disk.Replace(b.snapshots.dir, headName(v.batch.Seq).String(), disk.Cached(func(w io.Writer) error { return write(w, m) })); err != nil {
 		return flawIfDamage(err)
 	}
-	if old := b.savedHead.Swap(v.batch.Seq); old != 0 && old != v.batch.Seq {
-		b.removeHead(old)
-	}
-	b.dropSavedHead()
+	b.replaceSavedHead(v.batch.Ref())
 	return nil
 }
 
-// dropSavedHead needs saving.
-func (b *Store) dropSavedHead() {
-	if seq := b.savedHead.Load(); seq != 0 && seq <= b.finalAt().Seq {
-		b.savedHead.Store(0)
-		b.removeHead(seq)
+// dropPassedHead goes by the snapshots, since a start has no use of the final state in memory. It needs saving.
+func (b *Store) dropPassedHead() {
+	if newest := b.snapshots.newest(); newest != nil && b.SavedHead().Seq <= newest.Block.Tip.Seq {
+		b.replaceSavedHead(chain.BatchRef{})
 	}
 }
 
-func (b *Store) removeHead(seq uint64) {
-	_ = b.snapshots.dir.Remove(headName(seq).String()) // the next start deletes what this could not
+func (b *Store) replaceSavedHead(next chain.BatchRef) {
+	if old := b.savedHead.Swap(&next); old != nil && old.Seq != 0 && old.Seq != next.Seq {
+		_ = b.snapshots.dir.Remove(headName(old.Seq).String()) // the next start deletes what this could not
+	}
 }
 
 // headWriter writes only the accounts that have changed since the newest snapshot, if it
@@ -102,7 +105,7 @@ func (b *Store) loadHead(name snapshotName) error {
 	if err != nil {
 		return unsound(err)
 	}
-	b.savedHead.Store(name.seq)
+	b.savedHead.Store(new(file.Batch.Ref()))
 	b.endLoan()
 	return nil
 }

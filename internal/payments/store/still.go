@@ -135,7 +135,7 @@ func (b *Store) write(s *Still, next step, purpose Purpose, room Room) error {
 		return err
 	}
 	b.unsaved.dropThrough(s.block.Height)
-	b.dropSavedHead()
+	b.dropPassedHead()
 	return nil
 }
 

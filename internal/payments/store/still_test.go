@@ -39,8 +39,8 @@ func TestBothStatesMoveOnWhileOneIsSaved(t *testing.T) {
 		advance(1, 4)
 		still, view, base := b.StillFinal(), must.Get(b.Freeze(line[4].ref())), line[3]
 		save := func() error { return b.SaveSnapshot(still, ForPeers, noAmpleRoom) }
-		if prefix == "head-" { // the final state passes it, so it is not kept
-			save, base = func() error { return b.SaveHead(view) }, w.root
+		if prefix == "head-" {
+			save, base = func() error { return b.SaveHead(view) }, line[4]
 		}
 		var saver sync.WaitGroup
 		var err error

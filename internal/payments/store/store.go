@@ -70,6 +70,7 @@ type Store struct {
 	unsaved   unsavedMarks
 	copies    *snapshotStore
 	oldSpans  oldSpans
+	effort    effort
 	// unmended is the damage that was found in the snapshots, until one is sound again.
 	unmended atomic.Pointer[error]
 	// changesAllowed says that files of changes may be written.
@@ -77,7 +78,7 @@ type Store struct {
 	// Only Restore replaces the final state. The head is own, or else the loan's.
 	head, final atomic.Pointer[ledger.State]
 	loan        atomic.Pointer[loan]
-	savedHead   atomic.Uint64
+	savedHead   atomic.Pointer[chain.BatchRef]
 	// lastFinal answers readers of the final state during a long Finalize.
 	lastFinal atomic.Pointer[ledger.State]
 

@@ -66,7 +66,19 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	case offered && goal.OwesReceipts != nil && goal.OwesReceipts():
 		return 0, false
 	case published.Height == 0:
-		return have + between/8, true
+		return m.heldOnTheWay() + between/8, true
 	}
-	return have + between, !goal.Follower // a follower is run for its history
+	return m.heldOnTheWay() + between, !goal.Follower // a follower is run for its history
+}
+
+// heldOnTheWay returns the last batch that the node need not fetch. After a reset that can be far beyond what it has
+// published. It counts on its orphans to have been carried, until the headers that lead down to them show otherwise.
+func (m *Machine) heldOnTheWay() uint64 {
+	held := m.Chain.HighestStored()
+	if f := m.lowest(); !f.lacks.ID.IsZero() {
+		held = min(held, f.lacks.Seq-1)
+	} else if len(f.path) > 0 {
+		held = min(held, f.path[0].Seq-1)
+	}
+	return max(held, m.Chain.Published().Tip.Seq)
 }

@@ -112,3 +112,21 @@ func TestANodeThatCanUseNoListedSnapshotAsksForANewOne(t *testing.T) {
 		t.Errorf("it asks %v (downloading: %t)", asks, r.Downloading())
 	}
 }
+
+// After a reset a node holds the carried batches, though it has published none of them.
+func TestNoSnapshotIsFetchedInPlaceOfBatchesThatAreHeld(t *testing.T) {
+	keeps := wire.Status{Oldest: 1, Held: 100, Snapshots: []chain.Height{95}}
+	for name, carried := range map[string]bool{"carried": true, "left aside": false} {
+		r := newRig(100, 4)
+		r.state.Rebase(r.Blocks[1])
+		for _, header := range r.Batches[2:91] {
+			if !carried {
+				header.Time++
+			}
+			r.state.Store(header)
+		}
+		if jumps := r.jumpsWithin(time.Second, keeps, keeps, keeps); jumps == carried {
+			t.Errorf("with orphans that were %s, jumping is %t", name, jumps)
+		}
+	}
+}

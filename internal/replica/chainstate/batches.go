@@ -153,12 +153,16 @@ func (s *State) Store(header chain.BatchHeader) bool {
 		s.stored++
 	}
 	s.move(id, was.Stage, Stored)
+	s.highestStored = max(s.highestStored, header.Seq)
 	s.settleAhead()
 	return !was.OnDisk()
 }
 
 // StoredSoFar grows with each batch that is new to Store. It grows with a loan too, but not with the batches that rest on it.
 func (s *State) StoredSoFar() uint64 { return s.stored }
+
+// HighestStored returns the number of the furthest batch that Store was given. A reset may have left it aside.
+func (s *State) HighestStored() uint64 { return s.highestStored }
 
 // Add is Store for a batch whose ancestors may be missing.
 func (s *State) Add(header chain.BatchHeader) bool {

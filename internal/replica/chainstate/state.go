@@ -36,6 +36,7 @@ type Reader interface {
 	Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, Linkage)
 	Keeps(chain.BatchRef) bool
 	Holds(chain.BatchRef) bool
+	HighestStored() uint64
 	BuildsOn(chain.BatchRef) bool
 	Bare() bool
 	Loan() (tip chain.BatchRef, counts bool)
@@ -53,8 +54,8 @@ type State struct {
 	// ahead are the batches at that stage, by rising Seq.
 	ahead []chain.BatchRef
 	loan  loan
-	// stored counts the batches that have come to be kept.
-	stored uint64
+	// stored counts the batches that have come to be kept, and highestStored is the number of the furthest.
+	stored, highestStored uint64
 	// noOpening says that the node lacks the state at genesis.
 	noOpening bool
 	// tempo was measured at this batch.

@@ -33,12 +33,14 @@ type Gauge struct {
 type Gauges struct {
 	Disk, ledger *Gauge
 	Speed        *Speed
+	// laboured is when the ledger was last seen to get on with a long job.
+	laboured chain.Time
 }
 
 // NewGauges also returns the Runner whose jobs they time.
 func NewGauges(clock *alarm.Alarm, start func(Lane, Job)) (*Gauges, *Runner) {
 	disk, ledger := GaugeOn(clock), GaugeOn(clock)
-	g := &Gauges{disk, ledger, &Speed{disk: disk, ledger: ledger}}
+	g := &Gauges{Disk: disk, ledger: ledger, Speed: &Speed{disk: disk, ledger: ledger}}
 	timing := [Parallel + 1]*Gauge{Durable: g.Disk, Ledger: g.ledger}
 	return g, New(func(lane Lane, job Job) {
 		if gauge := timing[lane]; gauge != nil {
@@ -50,6 +52,15 @@ func NewGauges(clock *alarm.Alarm, start func(Lane, Job)) (*Gauges, *Runner) {
 
 // Stuck returns the age of their oldest unfinished job.
 func (g *Gauges) Stuck() time.Duration { return max(g.Disk.oldest(), g.ledger.oldest()) }
+
+// Hung is Stuck, but times the ledger's job only from when it last got on. It is told whether it has since the last call.
+func (g *Gauges) Hung(laboured bool) time.Duration {
+	now := g.ledger.clock.Now()
+	if laboured {
+		g.laboured = now
+	}
+	return max(g.Disk.oldest(), min(g.ledger.oldest(), now.Sub(g.laboured)))
+}
 
 func (g *Gauge) oldest() time.Duration {
 	if len(g.given) == 0 {

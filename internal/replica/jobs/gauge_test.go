@@ -2,6 +2,7 @@ package jobs_test
 
 import (
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -34,4 +35,18 @@ func TestAHungSyncMakesADiskSlowButAPauseDoesNot(t *testing.T) {
 	job()()
 	expect(34_000, true)
 	expect(34_001, false)
+}
+
+func TestALedgerJobHangsOnlyOnceItMakesNoHeadway(t *testing.T) {
+	var clock alarm.Alarm
+	gauges, runner := jobs.NewGauges(&clock, func(jobs.Lane, jobs.Job) {})
+	clock.Set(10_000)
+	runner.Run(jobs.Ledger, "roll back", func() error { return nil }, nil)
+	if clock.Set(70_000); gauges.Hung(true) != 0 || gauges.Stuck() != time.Minute {
+		t.Errorf("a job that gets on has hung for %s", gauges.Hung(false))
+	}
+	runner.Run(jobs.Durable, "sync", func() error { return nil }, nil)
+	if clock.Set(76_000); gauges.Hung(false) != 6*time.Second || gauges.Hung(true) != 6*time.Second {
+		t.Error("the ledger's headway hides a disk that hangs")
+	}
 }

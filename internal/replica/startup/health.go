@@ -33,6 +33,8 @@ type Health struct {
 	Behind time.Duration
 	// Stuck is the age of the oldest job that a vote may have to wait for.
 	Stuck time.Duration
+	// Hung is how long that job has made no headway. A deep rollback or the loading of a large ledger is stuck, and not hung.
+	Hung time.Duration
 	// Full says that it has no room for batches, and so can vote only for idle blocks.
 	Full bool
 	// Unanchored is how long the anchor has been silent.
@@ -43,7 +45,8 @@ type Health struct {
 func (h Health) Works() bool { return h.Stuck < failingAfter }
 
 // Able reports that the anchor may count on the node, should it have to go on without a quorum.
-func (h Health) Able() bool { return h.Works() && !h.Full && h.Outnumbered == 0 }
+// A long job is no reason for a rescue, since it ends by itself, and the other validators mostly have the same.
+func (h Health) Able() bool { return h.Hung < failingAfter && !h.Full && h.Outnumbered == 0 }
 
 // KeepsLease leaves out a wait for the survey or the guard, since a standby would have the same wait.
 func (h Health) KeepsLease() bool {
@@ -65,7 +68,7 @@ func (m *Machine) Health() Health { return m.health }
 
 func (m *Machine) measure(v *View) Health {
 	c := &m.contact
-	h := Health{Apart: c.ageOf(c.quorumAt), Outnumbered: c.ageOf(c.majorityAt), Behind: m.behind(v), Stuck: v.Stuck, Full: v.Full, Unanchored: unknown}
+	h := Health{Apart: c.ageOf(c.quorumAt), Outnumbered: c.ageOf(c.majorityAt), Behind: m.behind(v), Stuck: v.Stuck, Hung: v.Hung, Full: v.Full, Unanchored: unknown}
 	if v.Fresh {
 		h.Unanchored = v.Now.Sub(max(v.AnchorAnswered, m.readiness.freshAt))
 	}

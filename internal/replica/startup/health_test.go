@@ -145,3 +145,15 @@ func TestANodeWithAClosedChainsLastBlockIsCurrent(t *testing.T) {
 		r.expect(waiting)
 	}
 }
+
+func TestALongJobMakesANodeUnableOnlyIfItHangs(t *testing.T) {
+	r := withQuickBlocks(t)
+	r.Stuck = time.Minute
+	if r.pass(time.Second, at(10), 1, 2, 3); !r.Health().Able() {
+		t.Errorf("%+v calls for a rescue", r.Health())
+	}
+	r.Hung = failingAfter
+	if r.pass(time.Second, at(10), 1, 2, 3); r.Health().Able() {
+		t.Errorf("%+v counts as able", r.Health())
+	}
+}

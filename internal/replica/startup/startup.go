@@ -94,9 +94,9 @@ type View struct {
 	Follows, Current bool
 	// CompletesQuorum reports that a standby is level with validators which lack only its key for a quorum.
 	CompletesQuorum func() bool
-	// Stuck and Full are as in Health.
-	Stuck time.Duration
-	Full  bool
+	// Stuck, Hung and Full are as in Health.
+	Stuck, Hung time.Duration
+	Full        bool
 	// Touched is when a quorum's words last came.
 	Touched chain.Time
 	// LedgerLevel says that balances are those of the published block.

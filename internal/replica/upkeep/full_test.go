@@ -15,8 +15,6 @@ type fullStore struct {
 	tried map[string]bool
 }
 
-func (s fullStore) SavedHead() uint64 { return 0 }
-
 // SnapshotBytes is small, so that the unanchored payments outweigh it.
 func (s fullStore) SnapshotBytes() int64 { return 1 }
 

@@ -58,6 +58,9 @@ func (m *Machine) restartSnapshotDue(block chain.Header) bool {
 	if newest == 0 && m.cfg.Store.SnapshotBytes() > leastSnapshotGap {
 		return true // the opening balances take far longer to read
 	}
+	if saved := m.cfg.Store.SavedHead().Seq; saved > 0 && saved <= block.Tip.Seq {
+		return true // its file stays until then
+	}
 	return m.bytesBetween(newest, block.Height) >= restartPayments*chain.EntrySize
 }
 
@@ -228,13 +231,13 @@ func (m *Machine) saveHead(in Input) {
 	if counts && m.loanIsBrief(loan) {
 		return
 	}
-	if !counts || saved >= loan.Seq {
+	if !counts || saved.Seq >= loan.Seq {
 		if m.now().Sub(max(m.finalSince, m.headWeighed)) < restingAfter {
 			return
 		}
 		m.headWeighed = m.now()
 		// Loading a state costs about as much as executing its size in payments. Once there is one, a newer costs no more.
-		size, unanchored := m.cfg.Store.SnapshotBytes(), bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip.Seq)
+		size, unanchored := m.cfg.Store.SnapshotBytes(), bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip)
 		if m.savesChanges() && m.cfg.Store.NewestSnapshot() > 0 {
 			size = min(size, max(2*restartPayments*chain.EntrySize, unanchored/2))
 		}
@@ -263,10 +266,11 @@ func (m *Machine) loanIsBrief(loan chain.BatchRef) bool {
 	return m.cfg.Store.SnapshotBytes() > leastSnapshotGap && m.now().Sub(m.borrowedAt) < time.Minute
 }
 
-// bytesSince measures the payments from the head's tip down to a batch.
-func bytesSince(s *chainstate.State, seq uint64) (bytes int64) {
-	for b := s.Batch(s.Head().Tip.ID); b.Known() && b.Header.Seq > seq; b = s.Batch(b.Header.Parent) {
-		bytes += int64(b.Size())
+// bytesSince measures the payments from the head's tip down to a batch, or to the final one if a reset has left that batch aside.
+func bytesSince(s *chainstate.State, since chain.BatchRef) (bytes int64) {
+	for ref := s.Head().Tip; ref != since && ref.Seq > s.Final().Tip.Seq && s.Batch(ref.ID).Known(); {
+		b := s.Batch(ref.ID)
+		bytes, ref = bytes+int64(b.Size()), b.Header.ParentRef()
 	}
 	return bytes
 }

@@ -4,6 +4,7 @@ package upkeep
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -17,7 +18,7 @@ import (
 // Store is the part of store.Store that holds the anchored state and its history.
 type Store interface {
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
-	Finalize(block chain.Header) error
+	FinalizeAtLeast(block chain.Header, newest func() chain.Header) (chain.Header, error)
 	StillFinal() *store.Still
 	SaveSnapshot(*store.Still, store.Purpose, store.Room) error
 	Damaged() bool
@@ -29,7 +30,7 @@ type Store interface {
 	HeadBytes() int64
 	PartialSnapshot() chain.Height
 	DropPartialSnapshot() error
-	SavedHead() uint64
+	SavedHead() chain.BatchRef
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
 	SpareBytes() int64
@@ -114,6 +115,8 @@ type Machine struct {
 	busy    bool
 	saving  savingJob
 	unsaved *store.Still
+	// reachable is the newest block that the Final lane's job may go on to.
+	reachable atomic.Pointer[chain.Header]
 	// savedAt is when the last snapshot was begun, and flawedAt when a write last met a flaw.
 	savedAt, flawedAt chain.Time
 	// damagedSeq is the newest batch that was found damaged, until a snapshot has passed it.
@@ -142,6 +145,7 @@ func (m *Machine) Step(in Input) {
 	if m.savesChanges() {
 		m.cfg.Store.AllowChanges()
 	}
+	m.noteReachable()
 	m.finalize(in)
 	m.saveHead(in)
 	m.dropPartial(in)
@@ -154,6 +158,18 @@ func (m *Machine) now() chain.Time { return m.cfg.Clock.Now() }
 // mayReach reports that the anchored state can move to a block. A job that makes room may write that state at any moment.
 func (m *Machine) mayReach(block chain.Header) bool {
 	return block.Height <= m.cfg.Chain.Published().Height && (m.saving != makingRoom || m.cfg.ProofSaved(block.Height))
+}
+
+func (m *Machine) noteReachable() {
+	block := m.cfg.Chain.Final()
+	if next, _ := m.cfg.Anchor.AnchoredAt(m.cfg.Chain.Published().Height + 1); next > 0 {
+		if newest := m.cfg.Anchor.Anchored()[next-1]; newest.Height > block.Height && m.mayReach(newest) && m.cfg.Chain.Contradicts(newest) == nil {
+			block = newest
+		}
+	}
+	if noted := m.reachable.Load(); noted == nil || *noted != block {
+		m.reachable.Store(new(block))
+	}
 }
 
 // finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
@@ -180,8 +196,8 @@ func (m *Machine) finalize(in Input) {
 	m.busy = true
 	forRestarts := !snapshot && m.restartSnapshotDue(block)
 	var still *store.Still
-	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() error {
-		err := m.cfg.Store.Finalize(block)
+	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() (err error) {
+		block, err = m.cfg.Store.FinalizeAtLeast(block, func() chain.Header { return *m.reachable.Load() })
 		if snapshot || forRestarts {
 			still = m.cfg.Store.StillFinal()
 		}

@@ -41,18 +41,22 @@ type rig struct {
 	damaged      bool
 	snapshots    []chain.Height
 	newest       chain.Height
+	savedHead    chain.BatchRef
 	changes      bool
 	pauses       []bool
 	finalized    chain.Height
 	stills       map[*store.Still]chain.Height
 }
 
-func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.anchored] }
-func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
-func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
+func (r *rig) Checkpoint() chain.Header { return r.made.Blocks[r.anchored] }
+func (r *rig) Anchored() []chain.Header { return r.made.Blocks[:r.anchored+1] }
+func (r *rig) AnchoredAt(h chain.Height) (int, bool) {
+	return min(int(h), r.anchored+1), int(h) <= r.anchored
+}
 
 func (r *rig) Allows(release.Protocol) bool  { return r.changes }
 func (r *rig) HeadBytes() int64              { return snapshotBytes }
+func (r *rig) SavedHead() chain.BatchRef     { return r.savedHead }
 func (r *rig) AllowChanges()                 {}
 func (r *rig) NewestSnapshot() chain.Height  { return r.newest }
 func (r *rig) NextSnapshotBytes() int64      { return snapshotBytes }
@@ -81,9 +85,12 @@ func (r *rig) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return b.Header, b.Known()
 }
 
-func (r *rig) Finalize(block chain.Header) error {
+func (r *rig) FinalizeAtLeast(block chain.Header, newest func() chain.Header) (chain.Header, error) {
+	if r.savedHead.Seq > block.Tip.Seq && r.savedHead.Seq <= newest().Tip.Seq {
+		block = newest()
+	}
 	r.finalized = block.Height
-	return nil
+	return block, nil
 }
 
 func (r *rig) StillFinal() *store.Still {

@@ -44,7 +44,7 @@ func (s *Switch) OpenChain() error {
 	if batch, borrowed := s.Store.Loan(); borrowed {
 		s.Chain.Borrow(batch)
 	}
-	s.Ledger.Found(max(base.Tip.Seq, s.Store.SavedHead()))
+	s.Ledger.Found(max(base.Tip.Seq, s.Store.SavedHead().Seq))
 	s.Vote.EnterHeight()
 	if valid != nil && valid.Header.Height == s.Chain.Head().Height+1 && s.CheckNext(valid.Header) == nil {
 		s.Height.Evidence.Restore(valid)

@@ -3,8 +3,6 @@
 package ready
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/store"
@@ -18,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/height"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -43,6 +42,7 @@ type Config struct {
 	CatchUp   *catchup.Machine
 	Ledger    *headstate.Machine
 	Upkeep    *upkeep.Machine
+	Lanes     *jobs.Gauges
 
 	Height   *height.Current
 	Progress *progress.Meter
@@ -50,9 +50,8 @@ type Config struct {
 
 	// Kept is as in remote.Holding.
 	Kept func() chain.Height
-	// CompletesQuorum and Stuck are as in startup.View.
+	// CompletesQuorum is as in startup.View.
 	CompletesQuorum func() bool
-	Stuck           func() time.Duration
 	// Challenge is as in replica.Config.
 	Challenge chain.Hash
 	// Request signs a request and sends it to the anchor, and may lose it.

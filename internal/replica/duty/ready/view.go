@@ -26,7 +26,8 @@ func (w *Watch) View() *startup.View {
 		v.Follows, v.Current, v.CompletesQuorum = true, w.Tree.Current(), w.CompletesQuorum
 	}
 	v.Touched, v.Required = w.Tree.Renewed(), w.Anchor.Required()
-	v.Stuck, v.Full, v.CheckpointFork = w.Stuck(), w.Upkeep.Disk().Full, w.Anchor.Checkpoint().Fork
+	v.Stuck, v.Hung = w.Lanes.Stuck(), w.Lanes.Hung(w.Store.Laboured())
+	v.Full, v.CheckpointFork = w.Upkeep.Disk().Full, w.Anchor.Checkpoint().Fork
 	if w.Start.Inherits() {
 		v.Saved = w.saved()
 	}
