@@ -16,7 +16,7 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	s.Root()
 	leaf := index / chain.LeafAccounts
 	accounts := s.accounts.run(make([]chain.Account, chain.LeafAccounts), leaf*chain.LeafAccounts)
-	path := s.tree.path(leaf)
+	path := s.path(leaf)
 	if annex := s.Annex(); annex != (chain.Annex{}) {
 		path = append(path, annex.Hash())
 	}

@@ -35,7 +35,7 @@ func (s *State) refresh() {
 // HashSome does a part of the next Root's work. It takes 0 or what the last call returned,
 // and returns 0 at the end. A trunk may move between two calls.
 func (s *State) HashSome(from int) (next int) {
-	return s.tree.refreshRun(from, func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, &Change{}, hashes) })
+	return s.tree.refreshRun(from, s.hashLowest)
 }
 
 // A Preview is the root that a change leads to, and the hashes on the way. Apply uses it up.

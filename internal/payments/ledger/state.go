@@ -171,7 +171,7 @@ func (s *State) shareAddresses() {
 // Branch returns a copy of a trunk. The first takes over the array of balances, and so is the faster of the two.
 func (s *State) Branch() *State {
 	branch := &State{
-		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, lasting: s.lasting, tree: s.tree.clone(), names: s.names.clone(),
+		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, lasting: s.lasting, tree: s.wholeTree(), names: s.names.clone(),
 		shared: s.own, own: newDirectory(), sharedLen: s.Len(),
 	}
 	branch.book.Store(s.Book())

@@ -17,6 +17,8 @@ const fetchAhead = 24
 type tree struct {
 	levels []column[chain.Hash]
 	dirty  []uint64 // a bit for each leaf; empty when the tree is clean
+	// omitted levels lie below the first, whose nodes then stand for leaves everywhere but in markDirty. Such a tree serves only for Root and Prove.
+	omitted int
 	// spare is the last patch applied, whose memory the next one takes over.
 	spare patch
 }
@@ -35,6 +37,7 @@ func (p patch) top() chain.Hash { return p[len(p)-1].hashes[0] }
 func (t *tree) clean() bool { return len(t.dirty) == 0 }
 
 func (t *tree) markDirty(leaf int) {
+	leaf >>= t.omitted
 	for len(t.dirty) <= leaf/64 {
 		t.dirty = append(t.dirty, 0)
 	}
@@ -141,7 +144,7 @@ func (t *tree) apply(p patch) {
 func (t *tree) refreshRun(word int, hashLeaves func(leaves []uint32, into []chain.Hash)) (next int) {
 	const runLeaves = 1 << 15
 	var leaves []uint32
-	for ; word < len(t.dirty) && len(leaves) < runLeaves; word++ {
+	for ; word < len(t.dirty) && len(leaves) < runLeaves>>t.omitted; word++ {
 		for set := t.dirty[word]; set != 0; set &= set - 1 {
 			leaves = append(leaves, uint32(word*64+bits.TrailingZeros64(set)))
 		}

@@ -123,10 +123,11 @@ func (b *Store) endLoan() {
 	if b.batches.descends(final.At(), l.head.At()) {
 		l.head.Graft(final)
 		b.own = l.head
+		b.thinIfLarge(final)
 	} else if final.At().Seq < l.ref.Seq {
 		return
 	} else if b.own == nil {
-		b.own = final.Branch()
+		b.branchOff(final)
 	}
 	b.own.TakeArray()
 	b.useHead(b.own)

@@ -137,6 +137,19 @@ func (b *Store) ownHead() (*ledger.State, error) {
 	}
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	b.own = b.final.Load().Branch()
+	b.branchOff(b.final.Load())
 	return b.own, nil
+}
+
+// branchOff makes the store's own head. It needs finalMu.
+func (b *Store) branchOff(final *ledger.State) {
+	b.own = final.Branch()
+	b.thinIfLarge(final)
+}
+
+// thinIfLarge is for a final state that has its branch. It needs finalMu.
+func (b *Store) thinIfLarge(final *ledger.State) {
+	if final.Len() >= b.options.ShareFrom {
+		final.Thin()
+	}
 }

@@ -150,7 +150,7 @@ func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger
 		b.own.ResetTo(final)
 	} else {
 		b.own = nil
-		b.own = final.Branch()
+		b.branchOff(final)
 	}
 	if !loanStays {
 		b.own.TakeArray()

@@ -42,7 +42,7 @@ type Options struct {
 	PinBytes int64
 	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.
 	PieceAccounts int
-	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has.
+	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has, and the final state has a thin tree.
 	ShareFrom int
 	// CopyAtOnceFrom is the size from which a whole snapshot gets its copy before any changes rest on it.
 	CopyAtOnceFrom int64
