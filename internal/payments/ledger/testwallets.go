@@ -39,11 +39,12 @@ func readTestWallets(text []byte, yield func(Wallet, error) bool) {
 
 // Derive is the Opening of the wallets. It works on all cores.
 func (t TestWallets) Derive(yield func(Wallet, error) bool) {
-	const chunkWallets = 1 << 18
-	chunk := make([]chain.Key, max(0, min(chunkWallets, t.Count)))
-	for first := 0; first < t.Count; first += len(chunk) {
-		chunk = chunk[:min(len(chunk), t.Count-first)]
-		cores.Split(len(chunk), func(from, to int) { keys.TestAddresses(t.Family, first+from, chunk[from:to]) })
+	const chunkWallets = 1 << 15
+	for chunk := range cores.Ahead((max(t.Count, 0)+chunkWallets-1)/chunkWallets, func(i int) []chain.Key {
+		chunk := make([]chain.Key, min(chunkWallets, t.Count-i*chunkWallets))
+		keys.TestAddresses(t.Family, i*chunkWallets, chunk)
+		return chunk
+	}) {
 		for _, address := range chunk {
 			if !yield(Wallet{address, t.Balance}, nil) {
 				return

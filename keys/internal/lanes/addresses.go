@@ -4,29 +4,28 @@ package lanes
 
 import "harbor.example/kestrel/chain"
 
+// groupsTogether share one inversion, which would otherwise cost each about a third of its time.
+const groupsTogether = 64
+
 // AddressesOfPublicSeeds sets each address to the public key of seed(i), as in RFC 8032.
 // The memory that it reads gives the private keys away, so it is only for seeds that anyone may know.
 func AddressesOfPublicSeeds(addresses []chain.Key, seed func(i int) [32]byte) {
-	w := new(struct {
-		powers
-		points [runLength]point
-		entry  point
-	})
-	for first := 0; first < len(addresses); first += runLength * laneCount {
-		groups := min(runLength, groupsFor(len(addresses)-first))
-		for g := range groups {
+	w, entry, room := new(powers), new(point), make([]point, min(groupsTogether, groupsFor(len(addresses))))
+	for first := 0; first < len(addresses); first += groupsTogether * laneCount {
+		points := room[:min(len(room), groupsFor(len(addresses)-first))]
+		for g := range points {
 			var seeds [laneCount][32]byte
 			for lane := range seeds {
 				seeds[lane] = seed(min(first+g*laneCount+lane, len(addresses)-1))
 			}
 			secret := secretScalars(&seeds)
-			basePoint().multiply(&w.points[g], &w.entry, &secret)
-			beginEncoding(&w.base[g], &w.points[g])
+			basePoint().multiply(&points[g], entry, &secret)
 		}
-		w.raise(groups)
-		for g := range groups {
+		w.base[0] = shareDenominator(points)
+		w.raise(1)
+		for g := range points {
 			var encoded words
-			finishEncoding(&encoded, &w.result[g], &w.points[g])
+			finishEncoding(&encoded, &w.result[0], &points[g])
 			var rows [laneCount]*[32]byte
 			for lane := range rows {
 				rows[lane] = (*[32]byte)(&addresses[min(first+g*laneCount+lane, len(addresses)-1)])
@@ -34,6 +33,30 @@ func AddressesOfPublicSeeds(addresses []chain.Key, seed func(i int) [32]byte) {
 			scatterWords(&rows, &encoded)
 		}
 	}
+}
+
+// shareDenominator gives all points the product of their z, and returns that. They are then fit only for encoding.
+func shareDenominator(points []point) element {
+	product := one
+	for g := range points {
+		p := &points[g]
+		beginEncoding(&p.z, p)
+		p.t = product // of those before it
+		multiplyElements(&product, &product, &p.z, 1)
+	}
+	after := one
+	for g := len(points) - 1; g >= 0; g-- {
+		p := &points[g]
+		multiplyElements(&p.t, &p.t, &after, 1)
+		multiplyElements(&after, &after, &p.z, 1)
+		for _, coordinate := range [...]*element{&p.x, &p.y} {
+			p.z = *coordinate
+			beginEncoding(coordinate, p) // which makes its limbs tight
+			multiplyElements(coordinate, coordinate, &p.t, 1)
+		}
+		p.z = product
+	}
+	return product
 }
 
 // secretScalars hashes the seeds and clamps the first half of each hash.
