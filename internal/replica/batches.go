@@ -23,6 +23,7 @@ func (r *Replica) markStored(whole *chain.Batch) {
 		r.basis.Log.Debug("batch stored", "seq", whole.Header.Seq)
 		r.Upkeep.Wrote(whole.Size())
 		r.cfg.Observer.Stored(whole)
+		r.cfg.Pool.NoteStored(whole)
 		r.server.Stored(whole)
 		r.Tree.Pushes.Push(whole)
 	}

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/base/warm"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // ErrFull means that there is no room for another pending payment.
 var ErrFull = errors.New("too many payments are pending")
 
-// held is a payment less its signature. Only closed ever changes.
+// held is a payment less its signature. Only closed and ended ever change.
 type held struct {
 	attached                          *chain.Attachment
 	id                                chain.Hash
@@ -36,6 +36,8 @@ type held struct {
 	closed bool
 	// taken is when, as in a taking.
 	taken uint32
+	// ended says that it is closed or has left the table, to a sweep that has no lock.
+	ended atomic.Bool
 }
 
 func hold(id chain.Hash, p *chain.Payment, closed bool) *held {
@@ -46,6 +48,10 @@ func (p *held) payment() chain.Payment {
 	return chain.Payment{Attached: p.attached, From: p.from, To: p.to, Amount: p.amount, Nonce: p.nonce, Expires: p.expires, Reference: p.reference}
 }
 
+func (p *held) hasEnded() bool { return p.ended.Load() }
+
+func (p *held) judgingCost() int { return ledger.JudgingCost(&chain.Payment{Attached: p.attached}) }
+
 // extra is the room that it takes beyond one place.
 func (p *held) extra() int { return new(chain.Payment{Attached: p.attached}).Room() - 1 }
 
@@ -53,6 +59,8 @@ func (p *held) extra() int { return new(chain.Payment{Attached: p.attached}).Roo
 type pending struct {
 	mu   warm.Mutex
 	byID *hashtable.Table[chain.Hash, held]
+	// arrived are the open ones that the sweep has yet to take, and some that have ended.
+	arrived []*held
 	// closed lists the closed ones, oldest first. forgotten counts those before them.
 	closed    []chain.Hash
 	forgotten uint64
@@ -106,6 +114,13 @@ func (t *pending) count(p *held, sign int) {
 func (t *pending) put(p *held) {
 	t.byID.Put(p)
 	t.count(p, 1)
+	if p.closed {
+		return
+	}
+	if len(t.arrived) > 2*t.byID.Len()+pendingAtOnce { // no block has become final for a while
+		t.arrived = slices.DeleteFunc(t.arrived, (*held).hasEnded)
+	}
+	t.arrived = append(t.arrived, p)
 }
 
 // delete returns the one that it found, if any.
@@ -115,6 +130,7 @@ func (t *pending) delete(id chain.Hash) *held {
 	if p != nil {
 		t.count(p, -1)
 		t.byID.Remove(hash, p)
+		p.ended.Store(true)
 	}
 	return p
 }
@@ -148,10 +164,12 @@ func (t *pending) remove(ids []chain.Hash) (taken []taking) {
 	return taken
 }
 
-func (t *pending) all() []*held {
+// takeArrived returns those that have come since the last call, and how many are open in all.
+func (t *pending) takeArrived() (arrived []*held, open int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.AppendSeq(make([]*held, 0, t.byID.Len()), t.byID.All())
+	arrived, t.arrived = t.arrived, nil
+	return arrived, max(0, t.byID.Len()-len(t.closed))
 }
 
 var errDropsForgotten = fmt.Errorf("%w: it has forgotten some payments that were dropped since that event", ErrGone)
@@ -178,7 +196,7 @@ func (t *pending) closedFor(who Party, r closedRange) (ids []chain.Hash) {
 
 // closePending marks the payments that a newly anchored block rules out, and
 // forgets the oldest such. Why each was ruled out is worked out when it is asked for.
-func (w *Writer) closePending(final block) closedRange {
+func (w *Writer) closePending(final chain.Height) closedRange {
 	t, ruledOut := &w.pending, w.ruledOutBy(final)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -187,6 +205,7 @@ func (w *Writer) closePending(final block) closedRange {
 		if p := t.byID.Get(id); p != nil && !p.closed {
 			t.count(p, -1)
 			p.closed, t.closed = true, append(t.closed, id)
+			p.ended.Store(true)
 			t.count(p, 1)
 		}
 	}
@@ -195,47 +214,6 @@ func (w *Writer) closePending(final block) closedRange {
 	t.lastClosed = cmp.Or(len(t.closed)-before+t.closedExtra-extraBefore, t.lastClosed)
 	t.forgetOldest()
 	return closed
-}
-
-// ruledOutBy returns the held payments that an anchored block lets enter no more.
-func (w *Writer) ruledOutBy(final block) (ids []chain.Hash) {
-	if !w.ledgerIsAt(final) {
-		return nil // it is already at a later block, whose turn will come
-	}
-	var mu sync.Mutex
-	all := w.pending.all()
-	cores.Split(len(all), func(from, to int) {
-		found := w.ruledOutAmong(all[from:to], final)
-		mu.Lock()
-		defer mu.Unlock()
-		ids = append(ids, found...)
-	})
-	return ids
-}
-
-func (w *Writer) ledgerIsAt(final block) bool {
-	_, _, at := w.store.Final(chain.Key{})
-	return at == final.tip
-}
-
-func (w *Writer) ruledOutAmong(all []*held, final block) (ids []chain.Hash) {
-	var payments []chain.Payment
-	for some := range slices.Chunk(all, pendingAtOnce) {
-		payments = payments[:0]
-		for _, p := range some {
-			payments = append(payments, p.payment())
-		}
-		standings := w.store.FinalStandings(len(some), func(i int) *chain.Payment { return &payments[i] })
-		if !w.ledgerIsAt(final) {
-			break
-		}
-		for i, p := range some {
-			if standings[i].Closed() || payments[i].ExpiredAt(final.time) {
-				ids = append(ids, p.id)
-			}
-		}
-	}
-	return ids
 }
 
 // RememberDropped keeps a payment that an archive rules out among those that were dropped without entering a block.

@@ -103,11 +103,21 @@ func (p *Pool) giveUpFarthest(now chain.Time) {
 	if len(p.aside) > 2*p.counts.Aside {
 		p.aside = slices.DeleteFunc(p.aside, func(e *entry) bool { return e.gone })
 	}
-	if p.counts.Posted+p.counts.Aside-p.ownedAside > p.limit {
+	if p.trimDebt > 0 {
+		return
+	}
+	clientsLack := func() bool { return p.counts.Posted+p.counts.Aside-p.ownedAside > p.limit }
+	ownerLacks := func() bool { return p.counts.Owned+p.ownedAside > p.ownerLimit() }
+	if clientsLack() {
 		p.trim(now, false, p.limit-p.limit/8-p.counts.Posted)
 	}
-	if room := p.ownerLimit(); p.counts.Owned+p.ownedAside > room {
+	if room := p.ownerLimit(); ownerLacks() {
 		p.trim(now, true, room-room/8-p.counts.Owned)
+	}
+	if clientsLack() || ownerLacks() {
+		for _, e := range p.aside {
+			p.trimDebt += ledger.JudgingCost(&e.Payment)
+		}
 	}
 }
 

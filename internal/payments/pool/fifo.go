@@ -24,20 +24,11 @@ func (f *fifo) first() *entry { return f.pieces[0][0] }
 
 func (f *fifo) pop() {
 	f.pieces[0][0] = nil
-	f.drop(1)
-}
-
-// take removes up to most, but only from one piece. The caller may keep what it returns.
-func (f *fifo) take(most int) []*entry {
-	count := min(most, len(f.pieces[0]))
-	taken := f.pieces[0][:count:count]
-	f.drop(count)
-	return taken
-}
-
-func (f *fifo) drop(count int) {
-	f.pieces[0], f.len = f.pieces[0][count:], f.len-count
+	f.pieces[0], f.len = f.pieces[0][1:], f.len-1
 	if len(f.pieces[0]) == 0 {
 		f.pieces[0], f.pieces = nil, f.pieces[1:]
 	}
 }
+
+// peek returns up to most from the front, but only from one piece. They hold until the next pop.
+func (f *fifo) peek(most int) []*entry { return f.pieces[0][:min(most, len(f.pieces[0]))] }

@@ -18,7 +18,10 @@ func TestAFifoAgreesWithASlice(t *testing.T) {
 		for left := dice.IntN(4); left > 0 && len(model) > 1; left-- {
 			first := list.first()
 			list.pop()
-			taken := list.take(1 + dice.IntN(longestPiece))
+			taken := slices.Clone(list.peek(1 + dice.IntN(longestPiece)))
+			for range taken {
+				list.pop()
+			}
 			if first != model[0] || len(taken) == 0 || !slices.Equal(taken, model[1:][:len(taken)]) {
 				t.Fatal("it gives other entries than the oldest")
 			}

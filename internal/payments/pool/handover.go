@@ -226,6 +226,9 @@ func (p *Pool) HandOver(now chain.Time, way Way, mostOffered int, owners Owners)
 	}
 	h.routes.dropEmpty()
 	for _, e := range due {
+		if isOrder(&e.Payment) {
+			p.book(now, e)
+		}
 		p.moveOn(e)
 	}
 	p.moveOffersOn(way, h.hasMoreUnhanded(mostOffered))

@@ -14,6 +14,8 @@ import (
 // orders has one payment for each order that waits here, whichever signings of it have come.
 type orders struct {
 	bySlot *hashtable.Table[slot, entry]
+	// byID has the transactions again, since a batch's entries don't show their slots.
+	byID *hashtable.Table[chain.Hash, entry]
 	// payers are kept apart from the senders of nonce payments, since a key that is about to convert is both.
 	payers *hashtable.Table[chain.Key, payer]
 	sweep  orderSweep
@@ -25,6 +27,7 @@ type orders struct {
 func newOrders() orders {
 	return orders{
 		bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }),
+		byID:   hashtable.New(func(e *entry) chain.Hash { return e.id }),
 		payers: hashtable.New(func(of *payer) chain.Key { return of.sender.key }),
 		waste:  orderWaste{backers: map[chain.Key]flight{}},
 	}
@@ -35,7 +38,9 @@ type payer struct {
 	sender sender
 	// came counts the room of the orders that it has ever had here, and left of those that have gone. Both may wrap round.
 	came, left uint32
-	cancels    uint64
+	cancels    uint32
+	// landedIn is the sweep that saw those of its flight land.
+	landedIn uint32
 	// queues are made as they are needed. Most payers need only one, which is in lone.
 	queues [inRun]*orderQueue
 	lone   orderQueue
@@ -80,7 +85,7 @@ func (p *Pool) hasRoomAsCancel(a *arrival, waiting, limit int) bool {
 	}
 	var cancels uint64
 	if a.sender != nil {
-		cancels = a.sender.payer.cancels
+		cancels = uint64(a.sender.payer.cancels)
 	}
 	room := limit / 2
 	if p.CostOf(a.Payment) > a.its.Balance/(cancels+1) {
@@ -144,6 +149,9 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 		p.dropOrder(rival)
 	}
 	p.orders.bySlot.Add(e.slotHash, e)
+	if e.Attached != nil {
+		p.orders.byID.Add(p.orders.byID.Hash(e.id), e)
+	}
 	p.orders.sweep.coming.push(e)
 	return e
 }
@@ -167,6 +175,9 @@ func (p *Pool) dropOrder(e *entry) {
 	}
 	p.forget(e)
 	p.orders.bySlot.Remove(e.slotHash, e)
+	if e.Attached != nil {
+		p.orders.byID.Remove(p.orders.byID.Hash(e.id), e)
+	}
 	s.payer.left += uint32(e.Room())
 	if isCancel(&e.Payment) {
 		s.payer.cancels--

@@ -11,14 +11,14 @@ import (
 // A stage is how far an order has got with this node as its owner.
 type stage uint8
 
-// Each stage before inRun is one of its payer's queues, and those stand in line apart.
+// Each stage before inRun is one of its payer's queues, and those before heldBack stand in line apart.
 const (
 	cancelling   stage = iota // a void, a stop or a revocation, which goes before all else
 	readyToCut                // waits only for credit
 	needsMoney                // waits for the ration of overdrafts, or for its payer to be paid
 	needsOpening              // waits for the ration of new accounts
+	heldBack                  // is dated ahead, or waits for its payer's account or nonce, or has a stop on its way
 	inRun
-	heldBack // is dated ahead, or waits for its payer's account or nonce, or has a stop on its way
 	notOwned
 )
 
@@ -38,6 +38,8 @@ type orderMarks struct {
 	stage      stage
 	// readyAt is the head at which it was last seen to be ledger.Ready, so that a cut need not ask again.
 	readyAt headNumber
+	// looks counts the times that one has been booked, and those that it has had. So it is odd while one is to come.
+	looks uint8
 }
 
 // noteStanding takes an order's standing at the head that was last noted.
@@ -138,7 +140,7 @@ func stageFor(e *entry, needs chain.Reason) stage {
 
 // settlePayer puts a payer's queues in their lines, and forgets a payer that has nothing left.
 func (p *Pool) settlePayer(s *sender) {
-	for its := range inRun {
+	for its := range heldBack {
 		switch q := s.payer.queues[its]; {
 		case q == nil:
 		case q.first == nil || (its == readyToCut && p.orders.waste.restrains(s.payer.flight)):
@@ -225,6 +227,7 @@ func (c *cut) takeOrders(q *orderQueue, due []dueOrder) []dueOrder {
 		case len(c.entries) == c.most || (e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer.flight)):
 		case !c.mayEnter(c.now, e, due[0].standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare) || c.orders.waste.restrainsBacked(e):
 			e.moveTo(heldBack)
+			c.book(c.now, e)
 		case len(c.entries) > 0 && len(c.entries)+e.Room() > c.most:
 			c.most = len(c.entries) // it is the first of the next run
 		default:
@@ -238,6 +241,7 @@ func (c *cut) takeOrder(e *entry) {
 	if lacks := c.afford(e); lacks != "" {
 		if next := stageFor(e, lacks); next != e.stage {
 			e.moveTo(next)
+			c.book(c.now, e)
 		}
 		return
 	}

@@ -1,9 +1,11 @@
 package pool
 
 import (
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/calendar"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -12,16 +14,17 @@ import (
 type orderSweep struct {
 	// coming has them all, and some that have gone. One that stays goes to the back.
 	coming fifo
+	round
+	booked calendar.Calendar[chain.Time, *entry]
 	// block counts the sweeps.
-	block uint64
+	block uint32
 }
 
 // A flight is a payer's orders in this node's runs.
 type flight struct {
 	inRuns int
-	// landed counts those that entered a batch, as seen at the block landedIn.
-	landed   int
-	landedIn uint64
+	// landed counts those that entered a batch, as the last sweep saw.
+	landed int
 }
 
 // orderWaste guards an owner's credit. For one fee a payer can stop all that it has in runs, or empty its account under them.
@@ -43,61 +46,103 @@ func (w *orderWaste) endBlock(now chain.Time) {
 	w.lately, w.wary = 0, now < w.waryUntil
 }
 
-// pruneOrders looks at each order once at most. Each that leaves earns a look at one that stays, so the work follows what blocks pay.
-func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
-	p.mu.Lock()
+// goRoundOrders looks at each order once at most. One that leaves earns a look at one that stays, and one that is set aside costs nothing.
+func (p *Pool) goRoundOrders(s *sweeping, broken bool) {
 	sweep := &p.orders.sweep
-	sweep.block++
-	p.orders.waste.forgetLandings()
-	left := sweep.coming.len
-	p.mu.Unlock()
-	for inVain := 0; left > 0 && inVain < mostSwept; {
-		entries := p.nextSweptOrders(min(left, sweptAtOnce))
-		stayed := p.sweepOrders(now, entries, crowd)
-		left, inVain = left-max(len(entries), 1), inVain+stayed-(len(entries)-stayed)
-	}
-}
-
-func (p *Pool) nextSweptOrders(most int) []*entry {
-	var pieces [][]*entry
-	p.mu.LockFirst(most)
-	for coming := &p.orders.sweep.coming; most > 0 && coming.len > 0; {
-		piece := coming.take(most)
-		pieces, most = append(pieces, piece), most-len(piece)
+	p.mu.Lock()
+	count, here := sweep.coming.len, p.counts.Orders
+	if sweep.booked.Len() > 2*here {
+		sweep.booked.DeleteFunc(func(e *entry) bool { return e.gone })
 	}
 	p.mu.Unlock()
-	return slices.Concat(pieces...)
-}
-
-func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (stayed int) {
-	standings, accounts := make([]ledger.Standing, len(entries)), make([]chain.Account, len(entries))
-	read := func(some []*entry, at int) {
-		copy(standings[at:], p.standingsOf(some))
-		copy(accounts[at:], p.head.HeadSenders(len(some), func(i int) (*chain.Key, ledger.Places) { return &some[i].From, ledger.Places{} }))
+	if count > 2*here { // most have gone, and would keep their memory until the round came
+		for ; count > 0; count -= stretch {
+			p.takeComing(min(count, stretch), math.MaxInt, sweep.coming.push)
+		}
+		p.mu.Lock()
+		count = sweep.coming.len
+		p.mu.Unlock()
 	}
-	readAt := p.headAt()
-	cores.Split(len(entries), func(from, to int) {
-		for ; from < to; from += stretch {
-			read(entries[from:min(from+stretch, to)], from)
-		}
-	})
-	for some := range slices.Chunk(entries, stretch) {
-		p.warmToDrop(some)
-		p.warmPayees(len(some), func(i int) *chain.Payment { return &some[i].Payment })
-		p.mu.LockFirst(len(some))
-		if p.noteHead() != readAt {
-			read(some, 0)
-		}
-		for i, e := range some {
-			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {
-				p.orders.sweep.coming.push(e)
-				stayed++
+	sweep.run(count, sweep.pace(s, count, broken, mostSwept), func(most, budget int) (visited, spent int) {
+		var entries []*entry
+		wasAside := map[*entry]bool{}
+		visited = p.takeComing(most, budget, func(e *entry) {
+			entries, spent = append(entries, e), spent-ledger.JudgingCost(&e.Payment)
+			if e.aside {
+				wasAside[e] = true
 			}
+		})
+		p.sweepOrders(s, entries, p.standingsOf, func(e *entry) {
+			sweep.coming.push(e)
+			if spent += ledger.JudgingCost(&e.Payment); !e.aside || wasAside[e] {
+				spent += ledger.JudgingCost(&e.Payment)
+			}
+		})
+		return visited, spent
+	})
+}
+
+// takeComing takes up to most from the front of the round, and passes on those that are still here until they cost a budget.
+func (p *Pool) takeComing(most, budget int, each func(*entry)) (taken int) {
+	coming := &p.orders.sweep.coming
+	p.mu.LockFirst(min(most, stretch))
+	defer p.mu.Unlock()
+	for cost := 0; taken < most && cost < budget && coming.len > 0; taken++ {
+		if taken%stretch == 0 {
+			next := coming.peek(stretch)
+			p.unlocked(func() { warmEntries(next) })
 		}
-		p.unlock()
-		standings, accounts = standings[len(some):], accounts[len(some):]
+		e := coming.first()
+		if coming.pop(); !e.gone {
+			cost += ledger.JudgingCost(&e.Payment)
+			each(e)
+		}
 	}
-	return stayed
+	return taken
+}
+
+// stillHere leaves out the entries that have gone.
+func (p *Pool) stillHere(entries []*entry) (here []*entry) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range inStretches(p, entries, warmGone) {
+		if !entries[i].gone {
+			here = append(here, entries[i])
+		}
+	}
+	return here
+}
+
+// sweepOrders brings some orders up to the head. It passes those that stay to stayed, which may be nil, under the lock.
+func (p *Pool) sweepOrders(s *sweeping, all []*entry, judge func([]*entry) []ledger.Standing, stayed func(*entry)) {
+	for entries := range slices.Chunk(all, sweptAtOnce) {
+		standings, accounts := make([]ledger.Standing, len(entries)), make([]chain.Account, len(entries))
+		read := func(some []*entry, at int) {
+			copy(standings[at:], judge(some))
+			copy(accounts[at:], p.head.HeadSenders(len(some), func(i int) (*chain.Key, ledger.Places) { return &some[i].From, ledger.Places{} }))
+		}
+		readAt := p.headAt()
+		cores.Split(len(entries), func(from, to int) {
+			for ; from < to; from += stretch {
+				read(entries[from:min(from+stretch, to)], from)
+			}
+		})
+		for some := range slices.Chunk(entries, stretch) {
+			p.warmToDrop(some)
+			p.warmPayees(len(some), func(i int) *chain.Payment { return &some[i].Payment })
+			p.mu.LockFirst(len(some))
+			if p.noteHead() != readAt {
+				read(some, 0)
+			}
+			for i, e := range some {
+				if !e.gone && p.sweepOrder(s.now, e, standings[i], accounts[i], s.crowd) && stayed != nil {
+					stayed(e)
+				}
+			}
+			p.unlock()
+			standings, accounts = standings[len(some):], accounts[len(some):]
+		}
+	}
 }
 
 func (p *Pool) sweepOrder(now chain.Time, e *entry, standing ledger.Standing, account chain.Account, crowd crowding) (stays bool) {
@@ -141,7 +186,7 @@ func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 // reviewOrder moves on an order whose wait may be over, and sheds one that is stuck in a crowd.
 func (p *Pool) reviewOrder(now chain.Time, e *entry, standing ledger.Standing, crowd crowding) {
 	s, fit := e.sender, p.mayEnter(now, e, standing)
-	if fit && (e.stage == heldBack || e.stage == needsMoney || e.stage == needsOpening) {
+	if fit && e.mustWait() {
 		if next := stageFor(e, p.rationFor(&e.Payment, s.unspent())); next != e.stage {
 			e.moveTo(next)
 		}

@@ -19,8 +19,12 @@ const noNonce = math.MaxUint64
 type queue struct {
 	senders *hashtable.Table[chain.Key, sequence]
 	// all has the senders in no order, and swept is how far FollowHead has got through them.
-	all   []*sender
-	swept int
+	all         []*sender
+	swept       int
+	sweptAt     chain.Time
+	senderRound round
+	// judgingCost is that of all that waits.
+	judgingCost int
 	// A sender is in one of these lines while the next payment to spread is here.
 	ready, overdrawn line
 	opening          openers
@@ -29,6 +33,8 @@ type queue struct {
 	// aside has the entries that are set aside, and some that have gone. ownedAside counts those in the owner's room.
 	aside      []*entry
 	ownedAside int
+	// trimDebt is the share of sweeps that must pass after a trim which freed too little.
+	trimDebt int
 	// postedAndOwned counts those that are in both rooms.
 	postedAndOwned int
 	counts         Stats
@@ -298,6 +304,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(*entry) bool) 
 // count adds an entry to the counts, or with -1 takes it out. A change to what they go by must come between the two.
 func (p *Pool) count(e *entry, sign int) {
 	p.counts.Waiting += sign
+	p.judgingCost += sign * ledger.JudgingCost(&e.Payment)
 	if isOrder(&e.Payment) {
 		p.counts.Orders += sign
 	} else if e.IsVoid() {

@@ -44,7 +44,7 @@ func (p *Pool) headAt() chain.BatchRef {
 
 // A headNumber stands for one of the ledger's heads, in less room. None has 0.
 // One that comes round again could only waste a place in a run.
-type headNumber uint16
+type headNumber uint8
 
 // noteHead returns the ledger's head, which p.headNumber then stands for. It needs the lock.
 func (p *Pool) noteHead() chain.BatchRef {
