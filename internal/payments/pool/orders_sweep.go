@@ -74,7 +74,8 @@ func (p *Pool) goRoundOrders(s *sweeping, broken bool) {
 		})
 		p.sweepOrders(s, entries, p.standingsOf, func(e *entry) {
 			sweep.coming.push(e)
-			if spent += ledger.JudgingCost(&e.Payment); !e.aside || wasAside[e] {
+			spent += ledger.JudgingCost(&e.Payment)
+			if !e.aside || wasAside[e] {
 				spent += ledger.JudgingCost(&e.Payment)
 			}
 		})

@@ -42,7 +42,8 @@ func (p *Pool) lookAtBooked(s *sweeping, most int) {
 	due := p.orders.sweep.booked.Take(s.now, most)
 	p.mu.Unlock()
 	p.sweepOrders(s, p.stillHere(due), p.standingsOf, func(e *entry) {
-		if e.looks++; e.mustWait() || e.stage == notOwned {
+		e.looks++
+		if e.mustWait() || e.stage == notOwned {
 			p.book(s.now, e)
 		}
 	})

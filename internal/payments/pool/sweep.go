@@ -72,7 +72,8 @@ type round struct {
 
 // pace starts a sweep's part of a round of so many, and returns what it may spend in vain.
 func (r *round) pace(s *sweeping, count int, broken bool, hurry int) int {
-	if r.hurried = min(r.hurried, count); broken {
+	r.hurried = min(r.hurried, count)
+	if broken {
 		r.hurried = count
 	}
 	budget := s.share
