@@ -94,7 +94,8 @@ func (p *Pool) takeComing(most, budget int, each func(*entry)) (taken int) {
 			p.unlocked(func() { warmEntries(next) })
 		}
 		e := coming.first()
-		if coming.pop(); !e.gone {
+		coming.pop()
+		if !e.gone {
 			cost += ledger.JudgingCost(&e.Payment)
 			each(e)
 		}
