@@ -11,6 +11,7 @@ import (
 // Only the joiners keep what was committed on the loan. Whatever of it can pay must, and they must answer for the rest.
 func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 	t.Parallel()
+	needsFaultsTag(t) // those that wait for the lost batches are followed for 50 minutes
 	play(t, 2, func(p *plan) { slowToReplay(p); p.snapshotEvery = 1024 }, func(w *world) {
 		c, holder, heal := w.loneHolder()
 		w.commitBlocks(3)
