@@ -13,7 +13,7 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 | Orphans with no source count as read. | [Mended](bugs/holder-restart-frees-failed-payment.md) |
 | Streams miss late orphans, or give a revoked block the new fee. | Both [were](bugs/stream-misses-late-orphans.md) [real](bugs/revoked-block-gets-the-new-fee.md). |
 | A change of fees fails a revoked payment. | [Open](bugs/changed-fee-fails-revoked-payment.md) |
-| A revoked conversion expires before its orders. | [Open](bugs/expired-conversion-strands-its-orders.md) |
+| A revoked conversion expires before its orders. | [Mended](bugs/expired-conversion-strands-its-orders.md) |
 | Orphans' numbers are compared across forks. | No bug by itself. The sort is stable, so each fork keeps its sequence, and a note from another fork can only add a wait. |
 | A revoked deposit keeps its orphan for good. | No bug. History dates a batch of movements an hour on. |
 | A node that starts after a restore is ready below a final height. | No bug. Any node's final height may trail the anchor's. |

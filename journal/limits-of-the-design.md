@@ -4,7 +4,6 @@
 
 ## Open bugs, and what could mend them
 
-- **A hostile proposer can let an order in before its key's conversion is final.** If a reset then revokes both, and the conversion expires before it is back, the order is `dropped`. Honest nodes keep such an order waiting, and the supplied wallets sign none. Voters can't refuse it, since they learn at different times what is final. `TestOpenALiarLetsAnOrderInBeforeItsConversionIsFinal`
 - **A receipt from before a hand-over of the anchor's key can be proved only while the anchor is up.** A hand-over that committed to the earlier proofs would mend it, if nodes and archives kept a path for each. `TestOpenAnOldReceiptNeedsTheAnchorAfterAHandover`
 - **After a power cut of every machine, finality can take 11 s to return even with signers on declared volumes,** if one member of the anchor stays off. The others wait 5 s for its disk, and then hold a roll call of 3 s or more, since their own disks could be old copies. `TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds`
 - **A hostile owner delays its senders' payments on a busy chain:** by about 3 s, and in overload by twice the usual wait, up to two minutes. Until the usual wait has passed, an owner that keeps a payment back looks just like an honest one with a line. Leaving owners sooner would hand honest payments to several, and so feed the overload. A proof of a payment's age could shorten the wait in overload. `TestOpenAHostileOwnerTriplesTheWaitInOverload`

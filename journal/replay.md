@@ -92,7 +92,6 @@ The function itself is a small part. In `BenchmarkReplay`, on the same busy core
 
 - The speed misses its target, and has not been measured at a tenth of the size.
 - [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
-- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) strands its orders only if a hostile proposer let them in early.
 
 ## The finer rules
 

@@ -1,6 +1,6 @@
 # An expired conversion strands its revoked orders
 
-**Found by** a tester, a model, by reading. **Mended** among honest proposers.
+**Found by** a tester, a model, by reading.
 
 **How it shows.** A key's conversion and its first orders are revoked together. The holder returns after the conversion has expired, and before the orders do. They can't enter without a conversion, and a new one bars them.
 
@@ -21,6 +21,10 @@ The second row also hits the supplied wallets, when a key's first order is revok
 
 **Cost.** A wallet that does not wait by itself waits for finality and up to one more block, once for each key. While the anchor is down, a key that has just converted can't pay by orders. Each plain order of a key that once paid by nonce costs a look-up in the final state, which was not measured.
 
-**What is left.** This is no rule of validity, since voters learn at different times what is final, and one on a loan may know little of it. So a hostile proposer can still include an order that a wallet has signed too early. So can an honest one, if the order was in a run before its key's first nonce payment.
+**The voters' rule.** At first only honest proposers kept to that, since voters learn at different times what is final. From protocol 9 on, each node remembers the keys that it has seen converted above its final state. A voter gives no first vote to a batch with an order of one, until its own copy of the anchor's log covers the conversion. It waits rather than refuses, as it does for a deposit that the proposer read first. A draft skips an order whose key the same batch converted, and a proposer names no run with an early order, so a hostile owner can't fail honest turns by this.
 
-**Tests.** `TestAnOrderWaitsUntilItsKeysConversionIsFinal`. `TestOpenALiarLetsAnOrderInBeforeItsConversionIsFinal` is expected to fail.
+A proof in the proposal was not built. The voter already gets the same entry from the anchor or a peer, and the proof would have had to say in which batch each key was converted.
+
+**What is left.** A voter that started from a loan or a saved state after the conversion, and before it was final, does not know of it. Such voters and liars would have to be a quorum.
+
+**Tests.** `TestAnOrderWaitsUntilItsKeysConversionIsFinal`, `TestNoRunBringsAnOrderInBeforeItsConversionIsFinal`, and `TestNoProposerLetsAnOrderInBeforeItsConversionIsFinal`, which fails without the rule.

@@ -66,6 +66,8 @@ const (
 	WaryForcing Protocol = 9
 	// WholePulls keep a payee's order of several steps out of fresh batches.
 	WholePulls Protocol = 9
+	// FinalConversions keep a key's orders out of fresh batches until its conversion is final.
+	FinalConversions Protocol = 9
 	// SharedSpans let a node ask its peers for old spans of the table of orders. An earlier build would complain of the request.
 	SharedSpans Protocol = 9
 

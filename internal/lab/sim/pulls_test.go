@@ -33,7 +33,7 @@ func TestAMerchantsOrderOfSeveralStepsEntersOnlyBeforeProtocol9(t *testing.T) {
 	})
 }
 
-// Honest turns are lost until the liar has had its own. The ledger takes its batch, so only the voters can stop it.
+// The ledger takes its batch, so only the voters can stop it.
 func TestNoProposerLetsAMerchantTrapAHold(t *testing.T) {
 	t.Parallel()
 	play(t, 2, func(p *plan) { noWallets(p); *p = withTransactions(*p) }, func(w *world) {
@@ -43,23 +43,32 @@ func TestNoProposerLetsAMerchantTrapAHold(t *testing.T) {
 			n.process.submit(first)
 		}
 		w.commitBlocks(5)
-		liars := w.takeOver([]*node{liar}, func() bool { return false })
-		split := rival(func(f forger, p *wire.Proposal) *chain.Batch { return f.freshBatch(p, []chain.Payment{first.Payment}) })
-		var lie *wire.Proposal
-		heal := w.drop(func(from, to *node, m *wire.Message) bool {
-			if m.Proposal == nil || m.Proposal == lie {
-				return false
-			}
-			if forged := *m; from == liar && split(liars.as(liar), &forged) {
-				lie = forged.Proposal
-				liars.send(liar, to, &forged)
-			}
-			return true
-		})
-		w.within(anchoringLimit, "the liar proposes", func() bool { return lie != nil })
-		w.runFor(commitLimit)
-		heal()
-		w.commitBlocks(2)
+		w.haveALiarPropose(liar, first)
 		w.expect(!w.entered(first), "the first step has entered")
 	})
+}
+
+// haveALiarPropose loses the honest turns until the liar has had its own, in which its batch has just some payments.
+func (w *world) haveALiarPropose(liar *node, payments ...*payment) {
+	var candidates []chain.Payment
+	for _, pay := range payments {
+		candidates = append(candidates, pay.Payment)
+	}
+	liars := w.takeOver([]*node{liar}, func() bool { return false })
+	forge := rival(func(f forger, p *wire.Proposal) *chain.Batch { return f.freshBatch(p, candidates) })
+	var lie *wire.Proposal
+	heal := w.drop(func(from, to *node, m *wire.Message) bool {
+		if m.Proposal == nil || m.Proposal == lie {
+			return false
+		}
+		if forged := *m; from == liar && forge(liars.as(liar), &forged) {
+			lie = forged.Proposal
+			liars.send(liar, to, &forged)
+		}
+		return true
+	})
+	w.within(anchoringLimit, "the liar proposes", func() bool { return lie != nil })
+	w.runFor(commitLimit)
+	heal()
+	w.commitBlocks(2)
 }

@@ -8,11 +8,12 @@ import (
 
 // A Change is what one batch does to the ledger. It never changes once made.
 type Change struct {
-	deltas     []delta // by rising index
-	opened     []chain.Key
-	yielded    []chain.Payment
-	replay     *chain.Replay
-	splitsPull bool
+	deltas      []delta // by rising index
+	opened      []chain.Key
+	yielded     []chain.Payment
+	replay      *chain.Replay
+	splitsPull  bool
+	conversions Conversions
 	// These are the tables before and after it. Both are nil if the batch has no orders.
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
@@ -28,7 +29,7 @@ func (c *Change) SplitsPull() bool { return c.splitsPull && c.replay == nil }
 
 // Bytes returns about how much memory the change holds.
 func (c *Change) Bytes() int {
-	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + chain.PaymentSize*cap(c.yielded) + recordBytes*c.copiedRecords + c.lasting.bytes()
+	return 128 + 16*cap(c.deltas) + 32*(cap(c.opened)+cap(c.conversions.Needed)+len(c.conversions.Made)) + chain.PaymentSize*cap(c.yielded) + recordBytes*c.copiedRecords + c.lasting.bytes()
 }
 
 // Apply makes a change that was worked out on the same accounts. If the change

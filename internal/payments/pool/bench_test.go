@@ -64,6 +64,8 @@ func (l *paidUpTo) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Place
 	return accounts
 }
 
+func (l *paidUpTo) HoldsEarlyOrder([]chain.Payment) bool { return false }
+
 func (l *paidUpTo) HeadStandings(n int, payment func(int) *chain.Payment) []ledger.Standing {
 	standings := make([]ledger.Standing, n)
 	for i := range standings {

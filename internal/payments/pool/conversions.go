@@ -11,3 +11,8 @@ func (p *Pool) awaitsFinalConversion(payment *chain.Payment, sender chain.Accoun
 	final, _, _ := p.head.Final(payment.From)
 	return !final.Converted()
 }
+
+// BarsRun reports that voters would refuse a batch with one of a run's payments. A run enters whole.
+func (p *Pool) BarsRun(payments []chain.Payment) bool {
+	return p.HoldsRival(payments) || p.head.HoldsEarlyOrder(payments)
+}

@@ -1,12 +1,10 @@
 package pool
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // convertAndOrder pays by nonce, and signs the key's conversion and an order that needs it.
@@ -33,12 +31,19 @@ func TestAnOrderWaitsUntilItsKeysConversionIsFinal(t *testing.T) {
 	expect(t, r.cut(roomy, 1), order)
 }
 
-func TestOpenALiarLetsAnOrderInBeforeItsConversionIsFinal(t *testing.T) {
+// A hostile owner's run would otherwise fail every honest proposer's turn.
+func TestNoRunBringsAnOrderInBeforeItsConversionIsFinal(t *testing.T) {
 	r := newOrderRig(t, roomy)
+	r.Store.RequireFinalConversions(true)
 	conversion, order := r.convertAndOrder()
-	var wrong error
-	if r.Commit(conversion, order).Len() == 2 {
-		wrong = errors.New("a reset can revoke both, and the conversion expires first")
+	run := []chain.Payment{conversion, order}
+	if batch := r.Commit(run...); batch.Len() != 1 || r.Store.NeedsOpenConversion(batch.Header.Ref(), chain.BatchRef{}) {
+		t.Fatalf("a draft takes %d of the two, or voters refuse it", batch.Len())
 	}
-	openbug.Expect(t, wrong)
+	if r.pool.BarsRun(run[:1]) || !r.pool.BarsRun(run[1:]) {
+		t.Error("only the order's run should wait")
+	}
+	if r.Finalize(r.Head().Height); r.pool.BarsRun(run) {
+		t.Error("the run waits though the conversion is final")
+	}
 }

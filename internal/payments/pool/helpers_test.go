@@ -45,6 +45,8 @@ func newRig(t testing.TB, limit int) *rig {
 }
 
 // HeadStandings is for orders, which this rig does not have.
+func (r *rig) HoldsEarlyOrder([]chain.Payment) bool { return false }
+
 func (r *rig) HeadStandings(int, func(int) *chain.Payment) []ledger.Standing { panic("no orders") }
 
 func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {

@@ -51,6 +51,7 @@ func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, servi
 
 func (b *Store) adopt(c child) {
 	b.changes.put(c.ref, c.change)
+	b.noteConversions(c.ref, c.change)
 	b.children = append(b.children, c)
 	b.children = slices.Delete(b.children, 0, max(0, len(b.children)-maxChildren))
 }

@@ -55,6 +55,7 @@ func (b *Store) execute(state *ledger.State, batch *chain.Batch) error {
 	ref := batch.Header.Ref()
 	if state == b.head.Load() {
 		b.changes.put(ref, change)
+		b.noteConversions(ref, change)
 	}
 	state.Apply(ref, change, nil)
 	return nil

@@ -19,8 +19,8 @@ type rules struct {
 	first                              chain.LedgerRules
 	yielding, transactions, wholePulls atomic.Bool
 	// replayable counts the forks that may have arrears.
-	replayable       atomic.Uint64
-	returningHolders atomic.Bool
+	replayable                         atomic.Uint64
+	returningHolders, finalConversions atomic.Bool
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange

@@ -71,6 +71,8 @@ type Store struct {
 	copies    *snapshotStore
 	oldSpans  oldSpans
 	effort    effort
+	// conversions are those that may not be final.
+	conversions conversions
 	// unmended is the damage that was found in the snapshots, until one is sound again.
 	unmended atomic.Pointer[error]
 	// changesAllowed says that files of changes may be written.

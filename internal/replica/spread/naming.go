@@ -66,7 +66,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 				continue
 			}
 			owner := n.ownerOf(runs, held.origin)
-			if (pass == 0 && owner.part <= 0) || runs.Pool.HoldsRival(held.lot.Payments) { // a run enters whole
+			if (pass == 0 && owner.part <= 0) || runs.Pool.BarsRun(held.lot.Payments) {
 				continue
 			}
 			count := n.spelled + n.fromRuns

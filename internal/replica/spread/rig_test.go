@@ -86,6 +86,8 @@ func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 }
 
 // HeadStandings has no table, so it calls every order ready.
+func (r *rig) HoldsEarlyOrder([]chain.Payment) bool { return false }
+
 func (r *rig) HeadStandings(n int, payment func(int) *chain.Payment) []ledger.Standing {
 	standings := make([]ledger.Standing, n)
 	for i := range standings {

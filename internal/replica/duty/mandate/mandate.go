@@ -57,6 +57,7 @@ func (m *Mandates) Step() {
 		m.Store.Enact(c.enacted)
 	}
 	m.Store.RequireWholePulls(m.Anchor.Allows(release.WholePulls))
+	m.Store.RequireFinalConversions(m.Anchor.Allows(release.FinalConversions))
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
 	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched
 	switched = m.Store.AllowReturningHolders(m.Anchor.Allows(release.ReturningHolders)) || switched

@@ -127,6 +127,8 @@ func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
 		return consensus.Refuse
 	case m.Store.BreaksWholePulls(batch.Ref()):
 		return consensus.Refuse
+	case m.Store.NeedsOpenConversion(batch.Ref(), m.Anchor.Checkpoint().Tip):
+		return consensus.Undecided // its proposer may have read the anchor's log a moment sooner
 	case !m.mayLackMovements(due):
 	case !m.Ledger.RestsAtHead():
 		return consensus.Arriving
