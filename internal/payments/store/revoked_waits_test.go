@@ -26,11 +26,11 @@ func TestAPayerThatCanAffordAnOpeningFeePaysItBeforeItExpires(t *testing.T) {
 	f.want(pays, wage)
 }
 
-func TestAPaymentBehindAFunderThatIsTooSmallEndsBeforeTheNextExpires(t *testing.T) {
+func TestAPaymentBehindAFunderThatIsStuckEndsBeforeTheNextExpires(t *testing.T) {
 	t.Parallel()
 	f := startFork(t)
 	signed, rent, next := f.Now, f.pay(1, 2, balance+900, 0), f.pay(1, 2, 5, 1)
-	f.owe(paid(f.pay(0, 1, 900, 1)), paid(rent), paid(next))
+	f.owe(paid(f.pay(0, 1, 901, 1)), paid(rent), paid(next))
 	f.replay(20)
 	f.want(waits, rent, next)
 	f.untilLastCall(signed)
