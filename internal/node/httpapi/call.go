@@ -45,8 +45,10 @@ type call struct {
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
-func (c *call) work(f func() error) error {
-	return c.lane.workWithin(c.r.Context(), c.client, max(maxQueued, c.patience), f)
+func (c *call) work(f func() error) error { return c.workIn(c.lane, f) }
+
+func (c *call) workIn(l *lane, f func() error) error {
+	return l.workWithin(c.r.Context(), c.client, max(maxQueued, c.patience), f)
 }
 
 // answer works out a value and sends it as JSON.

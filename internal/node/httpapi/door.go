@@ -31,10 +31,26 @@ func newDoor(b *backend, prover *prover) *door {
 	return d
 }
 
-// submit works out the outcome of each payment that is not refused already. Each step
-// takes all of them, so that they share its locks and their cache misses overlap.
 func (d *door) submit(payments []chain.Payment, outcomes []api.Outcome) {
-	now, lot, refusals := d.Now(), ledger.NewLot(d.chainID, payments, nil), make([]error, len(payments))
+	d.submitLot(ledger.NewLot(d.chainID, payments, nil), outcomes)
+}
+
+// submitSome is submitLot for those of a post's payments that are at some places.
+func (d *door) submitSome(lot ledger.Lot, places []int, outcomes []api.Outcome) {
+	some := make([]api.Outcome, len(places))
+	for n, i := range places {
+		some[n].Error = outcomes[i].Error
+	}
+	d.submitLot(lot, some)
+	for n, i := range places {
+		outcomes[i] = some[n]
+	}
+}
+
+// submitLot works out the outcome of each payment that is not refused already. Each step
+// takes all of them, so that they share its locks and their cache misses overlap.
+func (d *door) submitLot(lot ledger.Lot, outcomes []api.Outcome) {
+	now, payments, refusals := d.Now(), lot.Payments, make([]error, lot.Len())
 	for i := range payments {
 		if refusals[i] = checkForm(&payments[i]); outcomes[i].Error != nil {
 			refusals[i] = outcomes[i].Error
@@ -84,7 +100,9 @@ func unrefused(lot ledger.Lot, refusals []error) ledger.Lot {
 // admit takes payments whose signatures are good.
 func (d *door) admit(now chain.Time, lot ledger.Lot) []history.Answer {
 	admission := d.History.StartAdmission(now, lot)
-	d.checkPayments(lot, d.Pool.BatchTime(now), admission.Refusals)
+	if slices.Contains(admission.Refusals, nil) {
+		d.checkPayments(lot, d.Pool.BatchTime(now), admission.Refusals)
+	}
 	if slices.Contains(admission.Refusals, nil) {
 		d.Pool.SubmitLot(now, lot, admission.Refusals)
 		d.Wake()

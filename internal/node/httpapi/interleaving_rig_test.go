@@ -69,9 +69,9 @@ type gappedStore struct {
 	*interruption
 }
 
-func (s gappedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
+func (s gappedStore) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	defer s.gapMaybeLocked()
-	return s.Store.Entry(id, index)
+	return s.Store.Entries(id, first, count)
 }
 
 func (s gappedStore) Head(address chain.Key) (chain.Account, bool, chain.BatchRef) {

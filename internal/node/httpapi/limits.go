@@ -62,7 +62,7 @@ func (l Limits) withDefaults(onlyFollows bool) Limits {
 
 // lanes give each kind of call its own, so a storm of one leaves the others alone.
 type lanes struct {
-	lookups, payments, blocks, balances, proofs, reports, postings, feeds, scrapes, probes *lane
+	lookups, payments, resends, blocks, balances, proofs, reports, postings, feeds, scrapes, probes *lane
 
 	// set are the operator's limits, and onlyFollows is the role that the others' defaults are for.
 	set         Limits
@@ -81,6 +81,7 @@ func (l *lanes) each(onlyFollows bool, visit func(kind **lane, name string, perS
 	limits := l.set.withDefaults(onlyFollows)
 	visit(&l.lookups, "lookups", limits.LookupsPerSecond, 2*limits.Workers)
 	visit(&l.payments, "payment posts", limits.PostsPerSecond, limits.Workers)
+	visit(&l.resends, "resent payments", unlimited, limits.Workers)
 	visit(&l.blocks, "reads of blocks and batches", limits.BlocksPerSecond, limits.Workers)
 	visit(&l.balances, "proofs of balances", limits.BalancesPerSecond, limits.Workers)
 	visit(&l.proofs, "proofs of payments", limits.ProofsPerSecond, limits.Workers)

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // parsedBytes is about what a post holds for each element, however short its text: a payment, its outcome, and both as JSON.
@@ -59,14 +60,10 @@ func (d *door) submitOpened(payments []chain.Payment, outcomes []api.Outcome) {
 			continue
 		}
 		if _, exists, _ := d.Store.Head(payments[i].From); exists {
-			again, places = append(again, payments[i]), append(places, i)
+			again, places, outcomes[i] = append(again, payments[i]), append(places, i), api.Outcome{}
 		}
 	}
-	retried := make([]api.Outcome, len(again))
-	d.submit(again, retried)
-	for n, outcome := range retried {
-		outcomes[places[n]] = outcome
-	}
+	d.submitSome(ledger.NewLot(d.chainID, again, nil), places, outcomes)
 }
 
 func doubtUnknownSenders(outcomes []api.Outcome) {

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
@@ -19,6 +20,38 @@ const (
 var closedLongAgo = []api.Code{api.CodeNonceUsed, api.CodeKeyConverted, api.CodeOrderClosed}
 
 var errSearched = tryLater("this call has had its share of searches in the archive; send the payment again")
+
+// sortOut returns the places of a post's new payments, and of those that take a search of history.
+func (d *door) sortOut(lot ledger.Lot, outcomes []api.Outcome) (fresh, resends []int) {
+	fresh = make([]int, 0, lot.Len())
+	for i, met := range d.History.MayHaveMet(lot) {
+		if met && outcomes[i].Error == nil {
+			resends = append(resends, i)
+		} else {
+			fresh = append(fresh, i)
+		}
+	}
+	return fresh, resends
+}
+
+// submitResends ends a post whose new payments are in the pool, on workers that no new payment waits for.
+// If those have a backlog, only the resends are refused.
+func (d *door) submitResends(c *call, p *post, lot ledger.Lot, places []int) error {
+	err := c.workIn(d.resends, func() error {
+		d.submitSome(lot.At(places), places, p.outcomes)
+		p.encode()
+		return nil
+	})
+	refusal, refused := errors.AsType[*api.Error](err)
+	if !refused {
+		return err
+	}
+	for _, i := range places {
+		p.outcomes[i].Error = refusal
+	}
+	p.encode()
+	return nil
+}
 
 // settleFromArchive gives a receipt to each payment that was refused because its nonce or order was closed before recent history.
 func (d *door) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 func (d *door) postPayments(c *call) error { return d.postAll(c, plainForm) }
@@ -48,25 +48,34 @@ func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post,
 		return nil, err
 	}
 	var p *post
+	var lot ledger.Lot
+	var resends []int
 	var waitForParty func() error
 	err = c.work(func() (err error) {
-		p, err = form.parse(c.r.Header.Get("Content-Type"), body)
-		if err == nil {
+		if p, err = form.parse(c.r.Header.Get("Content-Type"), body); err == nil {
 			err = suits(p)
 		}
-		switch {
-		case err != nil:
-		case len(p.payments) > 0 && chain.RoomOf(p.payments) < smallPost && !slices.ContainsFunc(p.payments, d.mayHaveEntered):
+		if err != nil {
+			return err
+		}
+		lot = ledger.NewLot(d.chainID, p.payments, nil)
+		var fresh []int
+		switch fresh, resends = d.sortOut(lot, p.outcomes); {
+		case len(resends) > 0:
+			d.submitSome(lot.At(fresh), fresh, p.outcomes)
+		case lot.Len() > 0 && lot.Room() < smallPost:
 			waitForParty = d.company.join(p.payments, p.outcomes)
 		default:
-			d.submit(p.payments, p.outcomes)
+			d.submitLot(lot, p.outcomes)
 			p.encode()
 		}
-		return err
+		return nil
 	})
 	if waitForParty != nil {
 		err = waitForParty()
 		p.encode()
+	} else if len(resends) > 0 {
+		err = d.submitResends(c, p, lot, resends)
 	}
 	if err != nil || !slices.ContainsFunc(p.outcomes, isUnknownSender) {
 		return p, err
@@ -75,13 +84,4 @@ func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post,
 		return nil, err
 	}
 	return p, c.work(func() error { p.encode(); return nil })
-}
-
-// mayHaveEntered marks a payment that takes a search of history, and so must wait for its own source's turn.
-func (d *door) mayHaveEntered(p chain.Payment) bool {
-	if p.Kind() != chain.KindNonce {
-		return d.headStanding(new(p)).Closed()
-	}
-	sender, _, _ := d.Store.Head(p.From)
-	return p.Nonce < sender.Nonce
 }

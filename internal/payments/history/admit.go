@@ -31,22 +31,37 @@ type Answer struct {
 
 func (a *Answer) isGiven() bool { return a.Receipt.Status != "" || a.Err != nil }
 
+func (h *History) watchLot(lot ledger.Lot) []Watch {
+	watches := make([]Watch, lot.Len())
+	for i, id := range lot.IDs {
+		watches[i] = Watch{h: h, id: id}
+	}
+	for from := 0; from < len(watches); from += ledger.StandingsAtOnce {
+		h.watchNew(lot.Payments[from:min(from+ledger.StandingsAtOnce, len(watches))], watches[from:])
+	}
+	return watches
+}
+
+// MayHaveMet marks the payments whose admission would read the disk, since they or their rivals may be in a batch. It reads nothing.
+func (h *History) MayHaveMet(lot ledger.Lot) []bool {
+	met := make([]bool, lot.Len())
+	for i, w := range h.watchLot(lot) {
+		met[i] = !w.absent
+	}
+	return met
+}
+
 // StartAdmission looks for the payments that this node knows already.
 func (h *History) StartAdmission(now chain.Time, lot ledger.Lot) *Admission {
 	n := lot.Len()
-	a := &Admission{Refusals: make([]error, n), h: h, began: now, lot: lot, watches: make([]Watch, n), answers: make([]Answer, n)}
-	for i, id := range lot.IDs {
-		a.watches[i] = Watch{h: h, id: id}
-	}
-	for from := 0; from < n; from += ledger.StandingsAtOnce {
-		h.watchNew(lot.Payments[from:min(from+ledger.StandingsAtOnce, n)], a.watches[from:])
-	}
+	a := &Admission{Refusals: make([]error, n), h: h, began: now, lot: lot, watches: h.watchLot(lot), answers: make([]Answer, n)}
 	var mayBeKnown []int
 	h.pending.visit(lot.IDs, func(i int) {
 		if !a.watches[i].absent || h.pending.byID.Get(lot.IDs[i]) != nil {
 			mayBeKnown = append(mayBeKnown, i)
 		}
 	})
+	readAllAhead(a.watches)
 	for _, i := range mayBeKnown {
 		known, err := a.watches[i].Receipt()
 		if lacksHistory(err) {

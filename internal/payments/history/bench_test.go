@@ -47,8 +47,11 @@ func (m *madeUpStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return header, ok
 }
 
-func (m *madeUpStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
-	return m.payment(m.headers[id].Seq, index), chain.Paid, nil
+func (m *madeUpStore) Entries(id chain.Hash, first, count int) (body []byte, err error) {
+	for i := range count {
+		body = chain.AppendEntry(body, new(m.payment(m.headers[id].Seq, first+i)), chain.Paid)
+	}
+	return body, nil
 }
 
 func (m *madeUpStore) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {

@@ -93,11 +93,11 @@ func (s *thinnedStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return header, kept && id != s.deleted
 }
 
-func (s *thinnedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
+func (s *thinnedStore) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	if id == s.deleted {
-		return chain.Payment{}, chain.Failed, errors.New("not found")
+		return nil, errors.New("not found")
 	}
-	return s.Store.Entry(id, index)
+	return s.Store.Entries(id, first, count)
 }
 
 // readOn returns a stream's last event ID, and whether it told of a drop.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -13,18 +14,20 @@ import (
 
 // A Layout sizes the index. Batches are indexed in the order that they first
 // commit, and cut into runs. A run is two hash tables, one by payment ID or order, and one
-// by account. A search reads one page, which is one bucket, of each run.
+// by account. A search reads one page, which is one bucket, of each run whose filter passes the key.
 type Layout struct {
 	// A run ends once it has RunPayments payments or RunBatches batches.
 	RunPayments, RunBatches uint32
 	BucketBits              uint32
+	// FilterBytes bounds the filters, which are in memory. The oldest runs go without.
+	FilterBytes int
 }
 
 var (
-	// DefaultLayout gives pages of 0.5 to 1 KiB, and files of 6 MB.
-	DefaultLayout = Layout{RunPayments: 1 << 18, RunBatches: 4096, BucketBits: 12}
+	// DefaultLayout gives pages of 0.5 to 1 KiB, files of 6 MB, and filters for 25 million plain payments, which is twice what a node keeps.
+	DefaultLayout = Layout{RunPayments: 1 << 18, RunBatches: 4096, BucketBits: 12, FilterBytes: 128 << 20}
 	// TinyLayout makes a few payments use every part of the index.
-	TinyLayout = Layout{RunPayments: 8, RunBatches: 4, BucketBits: 1}
+	TinyLayout = Layout{RunPayments: 8, RunBatches: 4, BucketBits: 1, FilterBytes: 1 << 10}
 )
 
 type table uint32
@@ -85,13 +88,13 @@ func (x *index) full() bool {
 }
 
 // locate mixes all of a key, since a payee's address need not look random.
-func (l Layout) locate(t table, key *[32]byte) (page, tag uint32) {
+func (l Layout) locate(t table, key *[32]byte) spot {
 	var mixed uint64
 	for i := 0; i < len(key); i += 8 {
 		mixed = (mixed ^ binary.LittleEndian.Uint64(key[i:])) * 0x9e3779b97f4a7c15
 		mixed ^= mixed >> 29
 	}
-	return uint32(t)<<l.BucketBits | uint32(mixed>>(64-l.BucketBits)), uint32(mixed)
+	return spot{t, uint32(t)<<l.BucketBits | uint32(mixed>>(64-l.BucketBits)), uint32(mixed)}
 }
 
 // sortedSlots are a batch's slots, page by page, as if it began a run. Page i ends at ends[i].
@@ -107,9 +110,9 @@ type keyed struct{ page, tag, number uint32 }
 func (x *index) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
 	layout, next, unsorted := x.Layout, make([]uint32, len(x.pages)), slices.Grow(x.unsorted[:0], mostSlots*len(ids))
 	note := func(t table, key *[32]byte, number uint32) {
-		page, tag := layout.locate(t, key)
-		unsorted = append(unsorted, keyed{page, tag, number})
-		next[page]++
+		at := layout.locate(t, key)
+		unsorted = append(unsorted, keyed{at.page, at.tag, number})
+		next[at.page]++
 	}
 	var namer Namer
 	for i := range ids {
@@ -177,23 +180,68 @@ type search struct {
 
 const lastRun = math.MaxUint32
 
+// A candidate is a page that may have a key. It is in a file, or else it is the open run's and has its slots.
+type candidate struct {
+	run   []*batch
+	slots []byte
+	file  *runFile
+	extent
+}
+
+// candidates reads nothing from the disk.
+func (x *index) candidates(s search, at spot) iter.Seq[candidate] {
+	return func(yield func(candidate) bool) {
+		first, last := max(s.first, x.firstRun), min(s.last, x.openRun())
+		for n := first; n <= last; n++ {
+			i := int(n - x.firstRun)
+			if s.backward {
+				i = int(last - (n - first) - x.firstRun)
+			}
+			page := candidate{run: x.runs[i]}
+			switch {
+			case i < len(x.files) && x.mayHave(x.files[i], at):
+				page.file, page.extent = x.files[i], x.files[i].extentOf(at.page)
+			case i == len(x.files) && hasTag(x.pages[at.page], at.tag):
+				page.slots = x.pages[at.page]
+			default:
+				continue
+			}
+			if !yield(page) {
+				return
+			}
+		}
+	}
+}
+
+func hasTag(slots []byte, tag uint32) bool {
+	for ; len(slots) >= slotSize; slots = slots[slotSize:] {
+		if binary.LittleEndian.Uint32(slots) == tag {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHold reports false only if no run from one on has a payment.
+func (x *index) mayHold(id chain.Hash, first uint32) bool {
+	for range x.candidates(search{first: first, last: lastRun}, x.locate(byID, (*[32]byte)(&id))) {
+		return true
+	}
+	return false
+}
+
 // find visits places in the order that they were indexed, or backward, until visit returns false.
 func (x *index) find(s search, visit func(place) bool) (err error) {
-	page, tag := x.locate(s.table, &s.key)
-	s.first, s.last = max(s.first, x.firstRun), min(s.last, x.openRun())
+	at := x.locate(s.table, &s.key)
 	var buffer []byte
-	for n := s.first; n <= s.last; n++ {
-		i := int(n - x.firstRun)
-		if s.backward {
-			i = int(s.last - (n - s.first) - x.firstRun)
-		}
-		slots := x.pages[page]
-		if i < len(x.files) {
-			if slots, err = x.files[i].page(page, &buffer); err != nil {
+	for page := range x.candidates(s, at) {
+		if page.file != nil {
+			page.slots, err = page.file.page(at.page, &buffer)
+			if err != nil {
 				return err
 			}
 		}
-		if !readPage(x.runs[i], slots, tag, s.backward, visit) {
+		if !readPage(page.run, page.slots, at.tag, s.backward, visit) {
 			break
 		}
 	}

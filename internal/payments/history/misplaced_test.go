@@ -30,8 +30,10 @@ func TestPagesOfAnotherRunAreDamage(t *testing.T) {
 		binary.BigEndian.PutUint32(own[sum:], crc32.Checksum(own[4:sum], crc32.MakeTable(crc32.Castagnoli)))
 		return slices.Concat(own[:sum+4], other[sum+4:])
 	})
-	for _, name := range must.Get(c.IndexDir.List())[1:] {
-		must.Pass(t, c.IndexDir.Remove(name))
+	for _, name := range must.Get(c.IndexDir.List()) {
+		if name != "run-0000000000" {
+			must.Pass(t, c.IndexDir.Remove(name))
+		}
 	}
 	c.Restart()
 	if err := c.History.Scrub(func() error { return nil }); !errors.Is(err, history.ErrDamaged) {

@@ -103,11 +103,11 @@ func TestADropIsToldOnceAndSurvivesACrash(t *testing.T) {
 // prunedStore has lost a batch before the history has heard of the pruning.
 type prunedStore struct{ gappedStore }
 
-func (s *prunedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
+func (s *prunedStore) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	if id == s.lacks {
-		return chain.Payment{}, chain.Failed, errors.New("no such batch")
+		return nil, errors.New("no such batch")
 	}
-	return s.Store.Entry(id, index)
+	return s.Store.Entries(id, first, count)
 }
 
 func TestNothingIsGoneFromWithinWhatHistoryCovers(t *testing.T) {

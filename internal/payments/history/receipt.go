@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
 )
 
 // A Record is a receipt with what stands behind it.
@@ -44,6 +45,8 @@ type Watch struct {
 	// absent says that the payment is in none of the first searched batches that were indexed.
 	absent   bool
 	searched uint64
+	// read is the payment in some batch, once it has been found there.
+	read *reading
 }
 
 // foundNothing needs the lock.
@@ -62,6 +65,9 @@ func (w *Watch) Receipt() (chain.Receipt, error) {
 
 // Record returns the present receipt, and what stands behind it.
 func (w *Watch) Record() (Record, error) {
+	if _, isPending := w.h.pending.get(w.id); !isPending {
+		w.readAhead()
+	}
 	w.h.mu.RLock()
 	defer w.h.mu.RUnlock()
 	record, err := w.lookUp()
@@ -93,12 +99,16 @@ func (w *Watch) search() (Record, error) {
 	if w.isAbsent() {
 		return Record{}, ErrUnknown
 	}
+	if r := w.read; r != nil && r.at.batch.height != 0 && !r.at.batch.gone {
+		return h.recordOf(w.id, r), nil
+	}
 	var found Record
 	var foundAt place
+	var inBlock *reading
 	var failure error
 	sawGone := false
 	err := h.index.find(search{table: byID, key: w.id, first: w.fromRun, last: lastRun, backward: true}, func(at place) bool {
-		p, result, err := h.read(at)
+		p, result, err := w.entryAt(at)
 		switch {
 		case errors.Is(err, ErrGone):
 			sawGone = true
@@ -106,7 +116,7 @@ func (w *Watch) search() (Record, error) {
 			failure = err
 		case p.ID(h.chainID) != w.id:
 		case at.batch.height != 0:
-			found, foundAt = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}, at
+			inBlock = &reading{at: at, payment: p, result: result}
 			return false
 		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
 			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
@@ -119,18 +129,11 @@ func (w *Watch) search() (Record, error) {
 		return Record{}, fmt.Errorf("read the receipt index: %w", err)
 	case failure != nil:
 		return Record{}, failure
-	case found.Receipt.Height != 0:
-		found.Parent = h.line.block(found.Receipt.Height - 1).header
-		if found.Payment.IsLead() {
-			found.Receipt.Fee, err = h.feeAt(foundAt)
-		} else if !found.Receipt.Status.Paid() && found.Payment.Signed() && foundAt.index >= chain.ReplayEntries {
-			var first chain.Payment
-			first, _, err = h.read(place{batch: foundAt.batch})
-			found.FailedBefore = first.SaysForced()
-		}
-		return found, err
+	case inBlock != nil:
+		err := inBlock.complete(h.entriesOf(inBlock.at.batch))
+		return h.recordOf(w.id, inBlock), err
 	case found.Receipt.Status != "" && found.Payment.IsLead():
-		t, err := h.transactionAt(foundAt)
+		t, err := w.transactionAt(foundAt)
 		if err != nil {
 			return Record{}, err
 		}
@@ -145,6 +148,20 @@ func (w *Watch) search() (Record, error) {
 	return Record{}, ErrUnknown
 }
 
+func (w *Watch) entryAt(at place) (chain.Payment, chain.Result, error) {
+	if w.read.isAt(at) {
+		return w.read.payment, w.read.result, nil
+	}
+	return w.h.read(at)
+}
+
+func (w *Watch) transactionAt(lead place) (*tx.Signed, error) {
+	if w.read.isAt(lead) && w.read.transaction != nil {
+		return w.read.transaction, nil
+	}
+	return w.h.transactionAt(lead)
+}
+
 // read returns the payment at a place. The caller holds the lock.
 func (h *History) read(at place) (chain.Payment, chain.Result, error) {
 	if at.batch.gone {
@@ -155,11 +172,12 @@ func (h *History) read(at place) (chain.Payment, chain.Result, error) {
 
 // readStored needs no lock. The store prunes before history hears of it, and until then a batch that is covered is not called gone.
 func (h *History) readStored(at place, covered bool) (chain.Payment, chain.Result, error) {
-	p, result, err := h.store.Entry(at.batch.ID, int(at.index))
+	body, err := h.store.Entries(at.batch.ID, int(at.index), 1)
 	if err != nil {
-		err = h.readFailure(at, covered, err)
+		return chain.Payment{}, chain.Failed, h.readFailure(at, covered, err)
 	}
-	return p, result, err
+	one := chain.Batch{Body: body}
+	return one.Payment(0), one.Result(0), nil
 }
 
 func (h *History) readFailure(at place, covered bool, err error) error {

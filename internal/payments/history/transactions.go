@@ -94,17 +94,30 @@ func FeeOf(index, entries uint32, read func(index uint32) (chain.Payment, error)
 }
 
 func (h *History) feeAt(lead place) (uint64, error) {
-	return FeeOf(lead.index, lead.batch.count, func(index uint32) (chain.Payment, error) {
-		entry, _, err := h.read(place{batch: lead.batch, index: index})
+	return FeeOf(lead.index, lead.batch.count, h.entriesOf(lead.batch))
+}
+
+// entriesOf returns a reader of a batch's entries, which needs the lock.
+func (h *History) entriesOf(b *batch) func(index uint32) (chain.Payment, error) {
+	return func(index uint32) (chain.Payment, error) {
+		entry, _, err := h.read(place{batch: b, index: index})
 		return entry, err
-	})
+	}
 }
 
 // transactionAt reads the one whose lead is at a place. The caller holds the lock.
 func (h *History) transactionAt(lead place) (*tx.Signed, error) {
-	bytes, err := h.store.Transaction(lead.batch.ID, int(lead.index))
+	t, err := h.storedTransaction(lead)
 	if err != nil {
 		return nil, h.readFailure(lead, lead.batch.height > h.line.base, err)
+	}
+	return t, nil
+}
+
+func (h *History) storedTransaction(lead place) (*tx.Signed, error) {
+	bytes, err := h.store.Transaction(lead.batch.ID, int(lead.index))
+	if err != nil {
+		return nil, err
 	}
 	return tx.Decode(h.chainID, bytes)
 }

@@ -35,7 +35,7 @@ func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
 		if payments[i].Expiry() <= r.orphanExpiry {
 			w.fromRun = min(w.fromRun, r.orphanRun)
 		}
-		if w.fromRun == lastRun {
+		if w.fromRun == lastRun || !h.index.mayHold(w.id, w.fromRun) {
 			w.foundNothing()
 		}
 	}
