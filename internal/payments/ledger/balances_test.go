@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 )
@@ -161,6 +162,31 @@ func TestDifferencesTakeMemoryOnlyWhileTheyAreNeeded(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(trunk)
+}
+
+// A copy that is being saved falls ever further behind the head, a few accounts of each page at a time.
+func TestTheDifferencesOfALargeLedgerArePackedAsTheyGrow(t *testing.T) {
+	const differing, pages = pageLen / 4, 4
+	var d differences
+	d.cover(200_000_000)
+	order, bytes := rand.New(rand.NewPCG(1, 2)).Perm(pages * pageLen)[:pages*differing], 0
+	want := make([]chain.Account, pages*pageLen)
+	for _, index := range order {
+		want[index] = chain.Account{Balance: -uint64(index) - 1, Nonce: 1}
+		d.add(index, want[index])
+	}
+	for i, p := range d.pages[:pages] {
+		got := make([]chain.Account, pageLen)
+		if d.addTo(got, i*pageLen); !slices.Equal(got, want[i*pageLen:][:pageLen]) {
+			t.Fatalf("page %d is wrong", i)
+		}
+		if bytes += 18 * len(p.keys); p.packed != nil {
+			bytes += int(unsafe.Sizeof(*p.packed)) + len(p.packed.amounts)
+		}
+	}
+	if each := bytes / len(order); each > 15 {
+		t.Errorf("a difference takes %d bytes", each)
+	}
 }
 
 func TestAnyAmountCanBePacked(t *testing.T) {

@@ -13,6 +13,10 @@ const (
 	recentBatches = 4
 	// trimEvery batches, pages give up the room that none of those needed.
 	trimEvery = 32
+	// Beyond about mostInTables differences, which take 100 MB, a page packs its table once that has its share of them.
+	// Packing costs by all of the page's, so the table may grow to one part in packedPerTabled of those.
+	mostInTables    = 1 << 21
+	packedPerTabled = 8
 )
 
 // Sums of accounts wrap, so that they can be taken in any order and undone.
@@ -58,7 +62,11 @@ func (d *differences) cover(accounts int) {
 }
 
 func (d *differences) add(index int, amount chain.Account) {
-	d.pages[index>>pageBits].add(keyInPage(index), amount)
+	p := &d.pages[index>>pageBits]
+	p.add(keyInPage(index), amount)
+	if p.count >= leastPacked && p.count*len(d.pages) >= mostInTables && p.count*packedPerTabled >= p.packed.len() {
+		p.repack(nil)
+	}
 }
 
 // addAll takes terms that lie in one page.
