@@ -7,7 +7,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -20,8 +19,12 @@ const (
 	mostGCPercent    = 400
 	// largestGarbageRoom overrides leastGCPercent, which would give a ledger of 200 million accounts 2 GB.
 	largestGarbageRoom = 640 << 20
-	// One part in systemShare of the memory is left to the kernel and the program's code.
-	systemShare = 32
+	// One part in spareShare of the memory is left free, unless that would leave garbage less than tightGarbageRoom.
+	// One in systemShare is always left to the kernel and the program's code.
+	spareShare, systemShare = 8, 32
+	tightGarbageRoom        = 256 << 20
+	// limitEvery is short, since a heap that outgrows its limit is collected without a pause.
+	limitEvery = 100 * time.Millisecond
 )
 
 // paceCollector gives garbage a room that follows the load. Go's default would let the heap
@@ -30,10 +33,6 @@ const (
 func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	if os.Getenv("GOGC") != "" {
 		return
-	}
-	// Near the end of the memory, garbage gives up its room and free pages go back at once.
-	if memory := int64(intake.MemoryLimit()); memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(memory - memory/systemShare))
 	}
 	percent := leastGCPercent
 	defer debug.SetGCPercent(debug.SetGCPercent(percent))
@@ -63,4 +62,39 @@ func gcPercent(liveBytes, scannedBytes, allocatedPerSecond uint64) int {
 	live := max(liveBytes, 1)
 	least := min(leastGCPercent, max(100*largestGarbageRoom/live, 1))
 	return int(min(max(100*room/live, least), mostGCPercent))
+}
+
+// limitHeap has garbage give up its room near the end of the memory, and free pages go back at once.
+// By itself Go keeps a tenth more than the heap needs, which beside a large ledger is over a gigabyte.
+func limitHeap(ctx context.Context, memory uint64) {
+	if memory == 0 || os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
+		return
+	}
+	limit := memoryLimit(memory, 0)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(limit)))
+	used := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	for pause := limitEvery; wait.For(ctx, pause) == nil; {
+		metrics.Read(used)
+		needed := used[0].Value.Uint64() + used[1].Value.Uint64()
+		for _, counted := range used[2:] {
+			needed -= counted.Value.Uint64()
+		}
+		if pause = limitEvery; needed < memory/2 {
+			pause = time.Second
+		}
+		// Setting it stops the world, so small changes are left alone.
+		if want := memoryLimit(memory, needed); max(want, limit)-min(want, limit) > tightGarbageRoom/4 {
+			limit = want
+			debug.SetMemoryLimit(int64(limit))
+		}
+	}
+}
+
+// memoryLimit takes what the process would have with no garbage and no free pages.
+func memoryLimit(memory, needed uint64) uint64 {
+	const runtimeSlack = 3 // Go aims the heap at this many percent under what the limit allows
+	return min(max(memory-memory/spareShare, (needed+tightGarbageRoom)/(100-runtimeSlack)*100), memory-memory/systemShare)
 }

@@ -158,6 +158,7 @@ func (n *node) start(ctx context.Context) error {
 	challenge := newChallenge()
 	anchor := n.challengeAnchor(ctx, challenge)
 	n.tasks.Go(func() error { paceCollector(ctx, n.loaded); return nil })
+	n.tasks.Go(func() error { limitHeap(ctx, intake.MemoryLimit()); return nil })
 	if err := n.openStore(ctx); err != nil {
 		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(storeDir), err)
 	}

@@ -100,3 +100,18 @@ func TestGarbageGetsMoreRoomUnderLoadUpToALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestATenthOfTheMemoryStaysFreeUnlessTheNodeNeedsIt(t *testing.T) {
+	const memory = 16 << 30
+	for _, needed := range []uint64{0, 12_700_000_000, 14_200_000_000} {
+		if limit := memoryLimit(memory, needed); limit > memory*9/10 {
+			t.Errorf("a node that needs %d bytes may take %d", needed, limit)
+		}
+	}
+	if limit := memoryLimit(memory, 15_500_000_000); limit < 15_500_000_000+tightGarbageRoom {
+		t.Errorf("a limit of %d would have the node do little but collect", limit)
+	}
+	if limit := memoryLimit(memory, memory); limit >= memory {
+		t.Errorf("a limit of %d leaves the kernel nothing", limit)
+	}
+}
