@@ -165,7 +165,7 @@ func (r *Replica) openSpreading() {
 
 func (r *Replica) openChecker() {
 	r.checker = checker.New(checker.Config{
-		ChainID: r.basis.ChainID, Lot: spread.Lot, Verifier: r.basis.Verifier,
+		ChainID: r.basis.ChainID, Lot: spread.Lot, Cores: r.cfg.Cores, Verifier: r.basis.Verifier,
 		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: r.Fetch.Wants,

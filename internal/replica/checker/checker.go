@@ -19,8 +19,10 @@ type Config struct {
 	Lot      int
 	Verifier chain.Verifier
 	Jobs     *jobs.Runner
-	Chain    *chainstate.State
-	Log      *slog.Logger
+	// Cores is as in replica.Config.
+	Cores int
+	Chain *chainstate.State
+	Log   *slog.Logger
 	// Old reports that a batch is one of many that the node is catching up on.
 	Old func(chain.BatchRef) bool
 	// Wanted reports that a batch is worth the cores now, and Expected that it may be later.
@@ -44,6 +46,9 @@ type Checker struct {
 	// inLine has a retry for each body that came while another was being checked. Were they dropped,
 	// liars could get a wrong body in just ahead of every true one. Each source gets in line once.
 	inLine map[line][]func()
+	// orphans has the checks of those that the replay has fetched, by their senders.
+	orphans *jobs.Spare[chain.Key]
+	senders map[chain.Key]*sender
 }
 
 // A line is for a batch of the chain, or for an orphan that the replay has fetched.
@@ -53,7 +58,11 @@ type line struct {
 }
 
 // New returns an idle checker.
-func New(cfg Config) *Checker { return &Checker{cfg: cfg, inLine: map[line][]func(){}} }
+func New(cfg Config) *Checker {
+	c := &Checker{cfg: cfg, inLine: map[line][]func(){}, senders: map[chain.Key]*sender{}}
+	c.orphans = jobs.NewSpare(cfg.Jobs, cfg.Cores, c.nextSliceOf)
+	return c
+}
 
 // Check takes a body for a batch that the chain knows.
 func (c *Checker) Check(ref chain.BatchRef, body Body) {
@@ -79,25 +88,6 @@ func (c *Checker) begin(k *check) {
 	} else {
 		c.startFresh(k)
 	}
-}
-
-// CheckOrphan takes a batch that is no part of the chain, and passes done the outcome. Many true
-// copies cost one check, and done is not called for those that came during it.
-func (c *Checker) CheckOrphan(whole *chain.Batch, done func(error)) {
-	at := line{batch: whole.Header.ID(), orphan: true}
-	if _, checking := c.inLine[at]; checking {
-		c.wait(at, func() { c.CheckOrphan(whole, done) })
-		return
-	}
-	c.inLine[at] = nil
-	k := &check{whole: whole}
-	c.checkTogether([]*check{k}, func() {
-		done(k.err)
-		waiting := c.takeLine(at)
-		if errors.Is(k.err, chain.ErrWrongBody) {
-			retry(waiting)
-		}
-	})
 }
 
 // CatchingUp reports that the cores are at work on old batches.

@@ -135,7 +135,7 @@ func TestAWrongBodyDoesNotKeepOutTheTrueOnesBehindIt(t *testing.T) {
 
 	var outcomes []error
 	for _, sent := range copies {
-		r.CheckOrphan(sent, func(err error) { outcomes = append(outcomes, err) })
+		r.CheckOrphan(chain.Key{1}, sent, func(err error) { outcomes = append(outcomes, err) })
 	}
 	r.finish()
 	if len(outcomes) != 2 || !errors.Is(outcomes[0], chain.ErrWrongBody) || outcomes[1] != nil {

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/replica/jobs"
 )
 
 const (
@@ -96,6 +97,7 @@ func (c *Checker) Step() {
 		}
 		return false
 	})
+	c.orphans.Step()
 }
 
 func (c *Checker) checkLot(k *check) {
@@ -133,19 +135,19 @@ func (c *Checker) startOld() {
 		run := slices.Clone(c.old[:size])
 		c.old = slices.Delete(c.old, 0, size)
 		c.oldJobs++
-		c.checkTogether(run, func() {
+		c.cfg.Jobs.Beside(c.checkTogether(run, func() {
 			c.oldJobs--
 			for _, k := range run {
 				c.settle(k)
 			}
 			c.startOld()
-		})
+		}))
 	}
 }
 
-// checkTogether does all of some checks in one job.
-func (c *Checker) checkTogether(run []*check, done func()) {
-	c.cfg.Jobs.Beside(func() func() {
+// checkTogether returns the job that does all of some checks.
+func (c *Checker) checkTogether(run []*check, done func()) jobs.Job {
+	return func() func() {
 		var opened []*check
 		count := 0
 		for _, k := range run {
@@ -163,5 +165,5 @@ func (c *Checker) checkTogether(run []*check, done func()) {
 			opened[forged.Group].err = ledger.ErrForged
 		}
 		return done
-	})
+	}
 }

@@ -24,6 +24,8 @@ type Job = func() (done func())
 type Runner struct {
 	start func(Lane, Job)
 	err   error
+	// ledgerJobs counts those that have yet to end on the Ledger lane.
+	ledgerJobs int
 }
 
 // New returns a Runner that hands its jobs to start, which must not block or run them at once.
@@ -34,9 +36,15 @@ func (r *Runner) Beside(job Job) { r.start(Parallel, job) }
 
 // Run runs work whose failure stops the node, and otherwise calls done unless that is nil.
 func (r *Runner) Run(lane Lane, what string, work func() error, done func()) {
+	if lane == Ledger {
+		r.ledgerJobs++
+	}
 	r.start(lane, func() func() {
 		err := work()
 		return func() {
+			if lane == Ledger {
+				r.ledgerJobs--
+			}
 			if err != nil {
 				r.Fail(fmt.Errorf("%s: %w", what, err))
 			} else if done != nil && r.err == nil {

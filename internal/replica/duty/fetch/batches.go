@@ -15,7 +15,7 @@ func (f *Fetcher) OnBatch(p *network.Peer, whole *chain.Batch, cover *wire.Propo
 		f.Checks.Body(ref, whole.Body, whole.Attached)
 	}
 	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && f.Orphans.Replay.Fetcher.OnBatch(p.Key, ref.ID) {
-		f.Checker.CheckOrphan(whole, func(err error) {
+		f.Checker.CheckOrphan(p.Key, whole, func(err error) {
 			f.Net.Complain(p, err)
 			f.Orphans.Replay.Fetcher.BatchChecked(p.Key, whole, err)
 		})
