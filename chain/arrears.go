@@ -59,10 +59,8 @@ func (a *Arrears) Lacks() bool { return a.Next <= a.Tip.Seq || a.FirstOwed(a.Fro
 
 // Owed lists the orphans that it Owes, from one number through another.
 func (a *Arrears) Owed(from, through uint64) (seqs []uint64) {
-	for seq := max(from, a.From); seq <= min(through, a.Tip.Seq); seq++ {
-		if a.Owes(seq) {
-			seqs = append(seqs, seq)
-		}
+	for seq := a.FirstOwed(from); seq <= min(through, a.Tip.Seq); seq = a.FirstOwed(seq + 1) {
+		seqs = append(seqs, seq)
 	}
 	return seqs
 }

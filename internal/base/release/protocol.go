@@ -70,6 +70,8 @@ const (
 	FinalConversions Protocol = 9
 	// SharedSpans let a node ask its peers for old spans of the table of orders. An earlier build would complain of the request.
 	SharedSpans Protocol = 9
+	// QueuedOrphans lets a node ask a peer for hundreds of small orphans at once. An earlier build would refuse most.
+	QueuedOrphans Protocol = 9
 
 	newest Protocol = 9
 )

@@ -37,10 +37,13 @@ type Server struct {
 	cfg     ServerConfig
 	budget  *Budget
 	waiting Waiting
+	orphans map[chain.Key]*orphanLine
 }
 
 // NewServer returns a Server with nothing spent.
-func NewServer(cfg ServerConfig) *Server { return &Server{cfg: cfg, budget: NewBudget(cfg.Clock)} }
+func NewServer(cfg ServerConfig) *Server {
+	return &Server{cfg: cfg, budget: NewBudget(cfg.Clock), orphans: map[chain.Key]*orphanLine{}}
+}
 
 // Allows reports whether to look at a peer's request at all.
 func (s *Server) Allows(p *peers.Peer) bool { return s.budget.Allows(p) }
@@ -93,17 +96,6 @@ func (s *Server) Stored(whole *chain.Batch) {
 	}
 }
 
-// Orphan answers a WantOrphan from disk, unless the replay has the batch in memory.
-func (s *Server) Orphan(p *peers.Peer, want wire.Want, inMemory *chain.Batch) {
-	s.FromDisk(p, want, func() (wire.Subject, error) {
-		if inMemory != nil {
-			return wire.Batch{Whole: inMemory}, nil
-		}
-		whole, err := s.cfg.Store.Batch(want.ID)
-		return wire.Batch{Whole: whole}, err
-	})
-}
-
 // Piece answers a WantPiece for a snapshot. lent is the state that the peer has borrowed, or nil.
 func (s *Server) Piece(p *peers.Peer, want wire.Want, lent *store.View) {
 	s.FromDisk(p, want, func() (wire.Subject, error) {
@@ -128,14 +120,18 @@ func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func() (wire.Subje
 		answer, err := read()
 		return func() {
 			end()
-			if err == nil {
-				s.Answer(p, wire.About(answer))
-				return
-			}
-			s.Refuse(p, want)
-			if !errors.Is(err, store.ErrNotFound) {
-				s.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
-			}
+			s.reply(p, want, answer, err)
 		}
 	})
+}
+
+func (s *Server) reply(p *peers.Peer, want wire.Want, answer wire.Subject, err error) {
+	if err == nil {
+		s.Answer(p, wire.About(answer))
+		return
+	}
+	s.Refuse(p, want)
+	if !errors.Is(err, store.ErrNotFound) {
+		s.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
+	}
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// MostOwed is how many long answers one peer may owe. It is as many disk reads as a node lets a peer have waiting.
 	MostOwed = 32
+	// MostOrphansOwed is how many requests for orphans a node keeps in line for one peer.
+	MostOrphansOwed = openQuestions / 2
 	// A node asks for up to mostLead bytes more than have come in the last flightTime. That
 	// fills a fast link within a few round trips.
 	mostLead   = 8 << 20

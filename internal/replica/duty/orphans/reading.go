@@ -18,6 +18,7 @@ func (o *Orphans) replayInput() replay.Input {
 		Final: o.Chain.Final(), Oldest: o.Chain.Oldest().Tip.Seq, Settled: o.Store.Settled(), Full: o.Upkeep.Disk().Full,
 		Published: o.Chain.Published() == reach, OutOfReach: o.Chain.Head().Height - reach.Height,
 		Enacted: o.Store.Enacted(), Plain: !o.Anchor.Allows(release.Replays), Resumes: o.Anchor.Allows(release.ReturningHolders),
+		Queues: o.Anchor.Allows(release.QueuedOrphans),
 	}
 	if o.Fork() > 0 && o.Ledger.RestsAt(reach.Tip) {
 		if o.rested.Tip != reach.Tip {

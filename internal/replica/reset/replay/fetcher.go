@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// answers a burst in any order, and on a slow link the first batch could come so late that it was taken for a hole.
 	fetchWindow = 32
 	firstWindow = 2
+	// Small batches may be up to peers.MostOrphansOwed, until they have fewPayments. That keeps the cores busy over a long round trip.
+	fewPayments = 1 << 14
+	// An orphan that arrives repays a look at so many others, and at one more for each of its payments.
+	looksRepaid = 32
 	// While other payments are held back, a source gets only retryBatch, and longer for the payments ahead of it.
 	retryBatch      = time.Second
 	retryPerPayment = 10 * time.Microsecond
@@ -64,16 +69,24 @@ type Fetcher struct {
 	place uint64
 	// arrived counts the batches that have come from peers.
 	arrived int
+	// awaited is how many the last look wanted next, and landed how many have come since.
+	awaited, landed int
+	// news has the arrivals that are not in stock, the first of which came at newsAt.
+	news   load
+	newsAt chain.Time
 }
+
+type load struct{ batches, payments int }
+
+func (l load) with(b *parted) load { return load{l.batches + 1, l.payments + b.unread()} }
 
 // step asks for what there is room for next.
 func (f *Fetcher) step() {
+	f.stockArrivals()
 	f.memory.fit()
-	if len(f.memory.wanted)+len(f.lacks) == 0 {
+	if len(f.memory.lacked)+len(f.lacks) == 0 {
 		f.coming = false
-		return
-	}
-	if f.view.Now >= f.lookAt {
+	} else if f.view.Now >= f.lookAt {
 		f.lookAt, f.coming = f.view.Now.Add(lookEvery), false
 		servers := servers(f.roster)
 		f.sure = f.sure || len(servers) > 0
@@ -84,6 +97,15 @@ func (f *Fetcher) step() {
 		f.offeredAt = cmp.Or(f.offeredAt, f.view.Now)
 		f.view.Reached(f.lookAt)
 	}
+	f.stockArrivals()
+}
+
+// stockArrivals waits, while more are coming, until they repay a look at all the orphans. So their cost is linear.
+func (f *Fetcher) stockArrivals() {
+	if f.news.batches > 0 && (!f.coming || f.news.payments+looksRepaid*f.news.batches >= len(f.known) || f.view.Reached(f.newsAt.Add(lookEvery))) {
+		f.news, f.newsAt = load{}, 0
+		f.restock()
+	}
 }
 
 // fetchNext asks for the first few that each source offers, so a liar that offers a hole crowds out no honest holder of what follows.
@@ -93,30 +115,44 @@ func (f *Fetcher) fetchNext(servers []*reports.Reporter) {
 		span
 		fork chain.Fork
 	}
-	type load struct{ batches, payments int }
 	var spans []span
 	for _, p := range servers {
 		if !slices.Contains(spans, span(p.Serves)) {
 			spans = append(spans, span(p.Serves))
 		}
 	}
-	loads, window := map[source]load{}, min(firstWindow+f.arrived, fetchWindow)
-	for _, b := range f.memory.wanted {
-		next, ahead := false, 0
+	loads := map[source]load{}
+	f.awaited, f.landed = 0, 0
+	for _, run := range f.memory.lacked {
+		ahead := map[int]int{} // payments, by the place of each batch that is next
 		for _, offered := range spans {
-			its := loads[source{offered, b.fork}]
-			if b.isInHand() || !offered.has(b.header.Seq) || its.batches == window || its.payments >= min(2*largestBatch, b.room) { // beyond the room, it would be dropped on arrival
-				continue
+			its := loads[source{offered, run[0].fork}]
+			at, _ := slices.BinarySearchFunc(run, offered.From, func(b wanted, seq uint64) int { return cmp.Compare(b.header.Seq, seq) })
+			for ; at < len(run) && offered.has(run[at].header.Seq) && f.hasRoom(its, run[at]); at++ {
+				if b := run[at]; !b.isInHand() {
+					if ahead[at] = max(ahead[at], its.payments); b.Tries() <= vainTries || f.table.IsComing(b.Want()) {
+						its = its.with(b.parted)
+					}
+				}
 			}
-			if next, ahead = true, max(ahead, its.payments); b.Tries() <= vainTries || f.table.IsComing(b.Want()) {
-				loads[source{offered, b.fork}] = load{its.batches + 1, its.payments + int(b.header.Count)}
-			}
+			loads[source{offered, run[0].fork}] = its
 		}
-		f.coming = f.coming || next
-		if next && b.checking == 0 {
-			f.fetchBatch(b.parted, serving(servers, b.parted), ahead)
+		f.coming, f.awaited = f.coming || len(ahead) > 0, f.awaited+len(ahead)
+		for _, at := range slices.Sorted(maps.Keys(ahead)) {
+			if b := run[at].parted; b.checking == 0 {
+				f.fetchBatch(b, serving(servers, b), ahead[at])
+			}
 		}
 	}
+}
+
+// hasRoom reports that a source which owes so much may be asked for a batch. Beyond the memory's room, it would be dropped on arrival.
+func (f *Fetcher) hasRoom(owed load, b wanted) bool {
+	window := fetchWindow
+	if f.in.Queues && owed.payments < fewPayments {
+		window = peers.MostOrphansOwed
+	}
+	return owed.batches < min(firstWindow+f.arrived, window) && owed.payments < min(2*largestBatch, b.room-f.news.payments)
 }
 
 func (f *Fetcher) fetchHeaders(servers []*reports.Reporter) {
@@ -222,7 +258,9 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	if b == nil || b.checking == 0 {
 		return
 	}
-	b.checking, f.lookAt = b.checking-1, 0
+	if b.checking, f.landed = b.checking-1, f.landed+1; err != nil || 4*f.landed >= f.awaited {
+		f.lookAt = 0
+	}
 	switch {
 	case errors.Is(err, chain.ErrWrongBody):
 		if p == b.waitingOn {
@@ -236,5 +274,5 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		}
 	}
 	b.settled, b.request = b.settled || err != nil, request{} // nothing is owed of a batch that is invalid in itself
-	f.arrived, f.version = f.arrived+1, f.version+1
+	f.arrived, f.news, f.newsAt = f.arrived+1, f.news.with(b), cmp.Or(f.newsAt, f.view.Now)
 }

@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/internal/replica/reset/view"
 )
 
-// A tally is what the node has of the orphans, as of a version of the plan.
+// A tally is what the node has of the orphans, as of a stock of the plan.
 type tally struct {
 	asOf int
 	// held spans those that it can send.
@@ -19,8 +19,8 @@ type tally struct {
 }
 
 func (p *plan) count() *tally {
-	if t := &p.tally; t.asOf != p.version {
-		*t = tally{asOf: p.version}
+	if t := &p.tally; t.asOf != p.stock {
+		*t = tally{asOf: p.stock}
 		for _, b := range p.known {
 			if b.stored || b.body != nil {
 				t.held = t.held.with(b.header.Seq)

@@ -48,6 +48,8 @@ type Input struct {
 	Plain bool
 	// Resumes says that it has returning holders.
 	Resumes bool
+	// Queues says that peers keep requests for orphans in line.
+	Queues bool
 }
 
 // A Ledger is what the state after a batch says.
@@ -181,6 +183,7 @@ func (m *Machine) follow(next Ledger) {
 	sameTips := slices.EqualFunc(next.Owed, m.ledger.Owed, func(a, b chain.Arrears) bool { return a.Tip == b.Tip })
 	if !slices.Equal(next.Owed, m.ledger.Owed) {
 		m.unmatched, m.memory.dirty = true, true
+		m.restock()
 	}
 	m.ledger, m.replan, m.version = next, m.replan || !sameTips, m.version+1
 }

@@ -59,9 +59,12 @@ func (r *Review) Reserved(left []*ledger.Orphan) (reserved []*ledger.Orphan) {
 // memory decides which orphans are kept read. A hostile old set can make any number, so those that the next instalments need come first.
 type memory struct {
 	*plan
-	// wanted are the unread orphans that there is room for, and held counts the read payments. Both are as of a version.
-	wanted []wanted
+	// These are as of a stock. Of the orphans that there is room for, opened have been read, and have held payments.
+	// unread are the next reading's, and lacked are runs of rising numbers that are not in hand.
+	opened []wanted
 	held   int
+	unread []*parted
+	lacked [][]wanted
 	asOf   int
 
 	reading, reviewing bool
@@ -81,13 +84,12 @@ type wanted struct {
 	room int
 }
 
-// byNeed visits each orphan that is not settled.
+// byNeed visits each orphan that is not settled, once for each stock.
 func (m *memory) byNeed(visit func(wanted)) {
-	seen := map[*parted]bool{}
 	each := func(l *line, batches []*parted) {
 		for _, b := range batches {
-			if !b.settled && !seen[b] {
-				seen[b] = true
+			if !b.settled && b.fitted != m.asOf {
+				b.fitted = m.asOf
 				visit(wanted{parted: b, fork: l.fork})
 			}
 		}
@@ -104,25 +106,28 @@ func (m *memory) byNeed(visit func(wanted)) {
 
 // fit lets go of what there is no room for.
 func (m *memory) fit() {
-	if m.asOf == m.version {
+	if m.asOf == m.stock {
 		return
 	}
-	m.wanted, m.held = m.wanted[:0], 0
-	used, served := 0, 0
+	m.asOf, m.opened, m.held, m.unread, m.lacked = m.stock, nil, 0, nil, nil
+	used, toRead, served, evicted := 0, 0, 0, false
 	m.byNeed(func(b wanted) {
 		b.room = mostHeld - used
 		switch {
 		case used >= mostHeld && b.open != nil:
-			b.open, b.body, b.evicted, m.version = nil, nil, true, m.version+1
+			b.open, b.body, b.evicted, evicted = nil, nil, true, true
 		case used >= mostHeld:
 			b.body = nil
 		case b.open != nil:
-			used, m.held = used+ledger.WaitingRoom(b.open.Len(), b.open.Cost(), m.in.Resumes), m.held+b.open.Len()
+			used += ledger.WaitingRoom(b.open.Len(), b.open.Cost(), m.in.Resumes)
+			m.held, m.opened = m.held+b.open.Len(), append(m.opened, b)
 		case b.isInHand():
-			used += b.unread()
-			fallthrough
+			if toRead < largestBatch {
+				m.unread = append(m.unread, b.parted)
+			}
+			used, toRead = used+b.unread(), toRead+b.unread()
 		default:
-			m.wanted = append(m.wanted, b)
+			m.lack(b)
 		}
 		if b.body != nil {
 			if served += b.unread(); served > mostServed && b.open != nil {
@@ -139,28 +144,31 @@ func (m *memory) fit() {
 			}
 		}
 	}
-	m.asOf = m.version
+	if evicted {
+		m.restock()
+	}
+}
+
+func (m *memory) lack(b wanted) {
+	if last := len(m.lacked) - 1; last >= 0 {
+		if before := m.lacked[last][len(m.lacked[last])-1]; before.fork == b.fork && before.header.Seq < b.header.Seq {
+			m.lacked[last] = append(m.lacked[last], b)
+			return
+		}
+	}
+	m.lacked = append(m.lacked, []wanted{b})
 }
 
 func (m *memory) nextReading() *Reading {
 	m.fit()
-	if m.reading {
+	if m.reading || len(m.unread) == 0 {
 		return nil
 	}
-	var chosen []*parted
-	var batches []chain.Batch
-	room := largestBatch
-	for _, b := range m.wanted {
-		if room <= 0 || !b.isInHand() {
-			continue
+	chosen, batches := m.unread, make([]chain.Batch, len(m.unread))
+	for i, b := range chosen {
+		if batches[i].Header = b.header; b.body != nil {
+			batches[i] = *b.body
 		}
-		chosen, batches, room = append(chosen, b.parted), append(batches, chain.Batch{Header: b.header}), room-b.unread()
-		if b.body != nil {
-			batches[len(batches)-1] = *b.body
-		}
-	}
-	if len(chosen) == 0 {
-		return nil
 	}
 	m.reading = true
 	return &Reading{batches, func(reads []Read) {
@@ -169,7 +177,8 @@ func (m *memory) nextReading() *Reading {
 				b.open, b.restated, b.reviewed, b.evicted = reads[i].Orphan, reads[i].Restated, false, false
 			}
 		}
-		m.reading, m.dirty, m.version = false, true, m.version+1
+		m.reading, m.dirty = false, true
+		m.restock()
 	}}
 }
 
@@ -186,12 +195,12 @@ func (m *memory) nextReview() *Review {
 		return nil
 	}
 	review, chosen := &Review{Tip: m.ledger.Tip, Reserves: !m.ledger.Owed.Pauses()}, []*parted{}
-	m.byNeed(func(b wanted) {
-		if a := m.ledger.Owed.Of(b.fork); b.open != nil && (review.Reserves || (a == nil && !b.reviewed) || (a != nil && b.header.Seq < a.Next)) {
+	for _, b := range m.opened {
+		if a := m.ledger.Owed.Of(b.fork); review.Reserves || (a == nil && !b.reviewed) || (a != nil && b.header.Seq < a.Next) {
 			chosen, review.Orphans = append(chosen, b.parted), append(review.Orphans, b.open)
 			review.leftBehind = append(review.leftBehind, a != nil && m.seemsSettled(a, b.header.Seq))
 		}
-	})
+	}
 	fresh := m.dirty
 	m.dirty, m.reviewedAt = false, review.Tip
 	if len(chosen) == 0 && (!review.Reserves || !m.reserves) {
@@ -220,8 +229,11 @@ func (m *memory) noteReview(review *Review, chosen []*parted, left []*ledger.Orp
 		if b.open != review.Orphans[i] {
 			continue
 		}
-		m.changed, open = m.changed || left[i] != b.open || left[i].Len() == 0, open+left[i].Cost().Room
-		b.open, b.reviewed = left[i], true
+		if left[i] != b.open || left[i].Len() == 0 {
+			m.changed = true
+			m.restock()
+		}
+		b.open, b.reviewed, open = left[i], true, open+left[i].Cost().Room
 		if b.open.Len() == 0 {
 			b.open, b.settled = nil, true
 		}

@@ -21,7 +21,7 @@ type Offer struct {
 	// unread is offered while the node can't plan, and was worked out at unreadAt.
 	unread   span
 	unreadAt chain.Time
-	// reads are as of a version.
+	// reads are as of a stock.
 	reads []wire.Read
 	asOf  int
 }
@@ -38,7 +38,8 @@ func (o *Offer) step(coming bool) {
 		for _, b := range o.known {
 			b.body = nil
 		}
-		o.busyAt, o.version = 0, o.version+1
+		o.busyAt = 0
+		o.restock()
 	}
 	o.keeper.rest()
 }
@@ -59,8 +60,8 @@ func (o *Offer) Reads() []wire.Read {
 	if !o.isBusy() || o.unsure || o.in.Plain {
 		return nil
 	}
-	if o.asOf != o.version {
-		o.asOf, o.reads = o.version, nil
+	if o.asOf != o.stock {
+		o.asOf, o.reads = o.stock, nil
 		for _, l := range o.lines {
 			reads := l.reads()
 			o.reads = append(o.reads, reads[:min(len(reads), mostWindows, reports.MostReads-len(o.reads))]...)

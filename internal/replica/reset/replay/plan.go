@@ -33,8 +33,8 @@ type parted struct {
 	guarded bool
 	// evicted says that it was read, and that there was then no room for it.
 	evicted bool
-	// traced is the last pass of trace that led to it.
-	traced int
+	// traced is the last pass of trace that led to it, and fitted the last stock that memory has counted it in.
+	traced, fitted int
 	request
 }
 
@@ -69,7 +69,9 @@ type plan struct {
 	// version rises whenever a proposer may have more to try, and changed says that the node may have less to keep.
 	version int
 	changed bool
-	// tally is as of a version.
+	// stock rises when the orphans, or what the node has of them, have changed. All of them are then looked at again.
+	stock int
+	// tally is as of a stock.
 	tally tally
 
 	// What is settled is so after the batch settledAt. unsure says that a reset may since have undone that.
@@ -82,10 +84,13 @@ type plan struct {
 	untold int
 }
 
+func (p *plan) restock() { p.stock, p.version = p.stock+1, p.version+1 }
+
 // trace works the lines out again, as far as their headers are known.
 func (p *plan) trace() {
 	p.replan, p.unmatched, p.lines, p.lacks = false, true, nil, nil
-	p.traces, p.version = p.traces+1, p.version+1
+	p.traces++
+	p.restock()
 	for _, a := range slices.Backward(p.ledger.Owed) {
 		if a.Fork < p.view.Fork && !p.book.Expired(a.Fork) {
 			p.lines = append(p.lines, p.lineTo(a.Fork, a.Tip))
@@ -190,6 +195,7 @@ func (p *plan) settleByArrears() {
 	}
 	p.unmatched, p.changed = false, true
 	p.noteSettled(p.ledger.Tip)
+	p.restock()
 	for _, b := range p.known {
 		b.guarded, b.owed = b.guarded && b.owed, false
 	}

@@ -228,7 +228,7 @@ func (t *Turn) triesOf(l *line, round Round) []Try {
 		return t.naming(l, in, round)
 	}
 	// Orphans from before the voters' history are taken for carried until somebody offers them.
-	if slices.ContainsFunc(l.batches, func(b *parted) bool { return b.header.Seq < a.From && b.open != nil && b.reviewed }) {
+	if before := l.batches[:len(l.batches)-len(l.from(a.From))]; slices.ContainsFunc(before, func(b *parted) bool { return b.open != nil && b.reviewed }) {
 		return append(t.naming(l, in, round), t.windows(l, a, in, round)...)
 	}
 	return t.windows(l, a, in, round)
