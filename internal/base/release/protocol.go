@@ -72,6 +72,8 @@ const (
 	SharedSpans Protocol = 9
 	// QueuedOrphans lets a node ask a peer for hundreds of small orphans at once. An earlier build would refuse most.
 	QueuedOrphans Protocol = 9
+	// Intents let voters make an instalment while its proposer does.
+	Intents Protocol = 9
 
 	newest Protocol = 9
 )

@@ -24,6 +24,13 @@ type Proposal struct {
 	Signature chain.Signature    `json:"signature"`
 }
 
+// An Intent names the instalment that a round's proposer has begun to make, so that voters can make it meanwhile. It binds nobody.
+type Intent struct {
+	At         chain.Position   `json:"at"`
+	Time       chain.Time       `json:"time"`
+	Instalment chain.Instalment `json:"instalment"`
+}
+
 // Vote returns the proposal as its proposer signed it.
 func (p *Proposal) Vote() chain.Vote {
 	var batch, evidence chain.Hash

@@ -82,6 +82,7 @@ func (s Batch) fill(m *Message)        { m.Batch = s.Whole }
 func (s Headers) fill(m *Message)      { m.Headers = s }
 func (s BatchHeaders) fill(m *Message) { m.BatchHeaders = s }
 func (s Piece) fill(m *Message)        { m.Piece = s.SnapshotPiece }
+func (s *Intent) fill(m *Message)      { m.Intent = s }
 func (s *Survey) fill(m *Message)      { m.Survey = s }
 func (s *Outline) fill(m *Message)     { m.Outline = s }
 func (s *OldSpan) fill(m *Message)     { m.Span = s }

@@ -28,6 +28,7 @@ var samples = map[string]*Message{
 	"oldsurvey":     About(withoutSavedStart(full[*Survey]())),
 	"outline":       About(full[*Outline]()),
 	"span":          About(full[*OldSpan]()),
+	"intent":        About(full[*Intent]()),
 	"want":          About(full[*Want]()),
 	"standins":      About(full[*StandIns]()),
 	"posts":         About(Posts(full[[]byte]())),

@@ -16,7 +16,7 @@ type Tree interface {
 	forTree()
 }
 
-// The subjects, besides *Envelope, *Collection, *Probe, *Report, *Survey, *Outline, *OldSpan, *StandIns, *Want, *Plea, *Place and *Assurance.
+// The subjects, besides *Envelope, *Collection, *Probe, *Report, *Intent, *Survey, *Outline, *OldSpan, *StandIns, *Want, *Plea, *Place and *Assurance.
 type (
 	// Posted is a post, and the votes or the run that it is for.
 	Posted struct {
@@ -109,6 +109,7 @@ func (m *Message) Subjects() (all []Subject) {
 	tree := m.asTree()
 	all = addIf(all, tree != nil, tree)
 	all = addIf(all, m.Report != nil, m.Report)
+	all = addIf(all, m.Intent != nil, m.Intent)
 	all = addIf(all, len(m.Commits) > 0, Commits(m.Commits))
 	all = addIf(all, m.Valid != nil || m.Proposal != nil, Round{m.Valid, m.Proposal, m.Batch, m.AsShare()})
 	all = addIf(all, m.Part != nil, m.AsPart())

@@ -55,6 +55,7 @@ type Orphans struct {
 	// rested is the ledger as it last rested, and instalments are those that have lately been proposed.
 	rested         replay.Ledger
 	instalments    []*instalment
+	intents        intents
 	searched       *search
 	askedUnheardAt chain.Time
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
@@ -73,7 +74,7 @@ func (o *Orphans) StartAfresh() {
 
 // EnterFork starts the work for the fork that the node has just switched to.
 func (o *Orphans) EnterFork() {
-	o.headers, o.instalments = nil, nil
+	o.headers, o.instalments, o.intents = nil, nil, intents{}
 	o.Open(o.Fork(), o.Now())
 }
 

@@ -26,6 +26,7 @@ func (p *Proposer) proposeInstalment(tries []replay.Try) {
 	var chosen *replay.Try
 	var plan spread.Plan
 	p.tryingReplay = true
+	p.Orphans.Intend(now, &tries[0])
 	p.Jobs.Run(jobs.Ledger, "build an instalment", func() (err error) {
 		for i := 0; i < len(tries) && built == nil && (err == nil || errors.Is(err, store.ErrRefused)); i++ {
 			switch chosen = &tries[i]; {
