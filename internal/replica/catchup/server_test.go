@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
@@ -54,5 +55,36 @@ func TestABatchIsSentOnceStoredAndPackedOnlyOnRequest(t *testing.T) {
 	ask(7)
 	if !slices.Equal(sizes, []int{10, 10, 5}) {
 		t.Errorf("it sent bodies of %v bytes", sizes)
+	}
+}
+
+func TestAPeersOrphansAreReadInLineAndManyToAJob(t *testing.T) {
+	_, known := chainstatetest.New(1)
+	net, queue := peerstest.New(1, 1), jobstest.New()
+	var sent []uint64
+	refused, jobs := 0, 0
+	server := catchup.NewServer(catchup.ServerConfig{
+		Clock: net.Clock, Jobs: queue.Runner, Peers: net.Table, Chain: known, Log: slog.New(slog.DiscardHandler),
+		Send: func(_ chain.Key, m *wire.Message) {
+			if m.Refused != nil {
+				refused++
+			} else {
+				sent = append(sent, m.Batch.Header.Seq)
+			}
+		},
+	})
+	ask := func(seq uint64) {
+		whole := &chain.Batch{Header: chain.BatchHeader{Seq: seq}, Body: make([]byte, 10*chain.EntrySize)}
+		server.Orphan(net.Get(peerstest.Key(1)), wire.Want{Kind: wire.WantOrphan, ID: whole.Header.ID()}, whole)
+	}
+	for seq := range uint64(peers.MostOrphansOwed + 3) {
+		ask(seq)
+		ask(0)
+	}
+	for ; queue.Len() > 0; jobs++ {
+		queue.Next()
+	}
+	if len(sent) != peers.MostOrphansOwed || !slices.IsSorted(sent) || refused != 3 || jobs != 2 {
+		t.Errorf("it sent %d in %d jobs, and refused %d", len(sent), jobs, refused)
 	}
 }

@@ -16,6 +16,7 @@ const (
 	lot       = 2
 	perBatch  = 5
 	noForgery = -1
+	rigCores  = 2
 )
 
 type rig struct {
@@ -35,7 +36,7 @@ func (r *rig) Forged(claims []chain.Claim) []int {
 func newRig() *rig {
 	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true}
 	r.Checker = New(Config{
-		Lot: lot, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
+		Lot: lot, Cores: rigCores, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
 		Old:      func(chain.BatchRef) bool { return r.isOld },
 		Wanted:   func(chain.BatchRef) bool { return r.wanted },
 		Expected: func(chain.BatchRef) bool { return r.expected },
