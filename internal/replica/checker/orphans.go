@@ -118,7 +118,8 @@ func (c *Checker) checkSlice(k *orphanCheck) jobs.Job {
 			if err != nil {
 				k.err, k.left = err, ledger.Signatures{}
 			}
-			if k.slices--; k.slices == 0 && k.left.Len() == 0 {
+			k.slices--
+			if k.slices == 0 && k.left.Len() == 0 {
 				k.done(k.err)
 			}
 		}

@@ -130,7 +130,8 @@ func (f *Fetcher) fetchNext(servers []*reports.Reporter) {
 			at, _ := slices.BinarySearchFunc(run, offered.From, func(b wanted, seq uint64) int { return cmp.Compare(b.header.Seq, seq) })
 			for ; at < len(run) && offered.has(run[at].header.Seq) && f.hasRoom(its, run[at]); at++ {
 				if b := run[at]; !b.isInHand() {
-					if ahead[at] = max(ahead[at], its.payments); b.Tries() <= vainTries || f.table.IsComing(b.Want()) {
+					ahead[at] = max(ahead[at], its.payments)
+					if b.Tries() <= vainTries || f.table.IsComing(b.Want()) {
 						its = its.with(b.parted)
 					}
 				}
@@ -258,7 +259,8 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	if b == nil || b.checking == 0 {
 		return
 	}
-	if b.checking, f.landed = b.checking-1, f.landed+1; err != nil || 4*f.landed >= f.awaited {
+	b.checking, f.landed = b.checking-1, f.landed+1
+	if err != nil || 4*f.landed >= f.awaited {
 		f.lookAt = 0
 	}
 	switch {

@@ -166,7 +166,8 @@ func (m *memory) nextReading() *Reading {
 	}
 	chosen, batches := m.unread, make([]chain.Batch, len(m.unread))
 	for i, b := range chosen {
-		if batches[i].Header = b.header; b.body != nil {
+		batches[i].Header = b.header
+		if b.body != nil {
 			batches[i] = *b.body
 		}
 	}
