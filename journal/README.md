@@ -64,6 +64,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [signed-calls](signed-calls.md): showing a token to the anchor through a server that may be a thief's.
 - [overtaking](overtaking.md): how an urgent change of the ledger's rules passes a distant one.
 - [alone-as-one-act](alone-as-one-act.md): telling an operator's `--alone` from one that was left in a unit.
+- [telling-a-restore-from-a-restart](telling-a-restore-from-a-restart.md): when a roll call needs more than a quorum.
 - [latecomers](latecomers.md): one rule for validators that missed a restore, and the model that found a loss beside two halts.
 - [members-that-half-answer](members-that-half-answer.md): a leader that takes no new connection, and a frozen member behind a balancer.
 - [warnings-and-concerns](warnings-and-concerns.md): dead validators, lost seats, and alerts under any labels.

@@ -24,4 +24,4 @@ The word then lasts until the next final block, or until another roll call begin
 
 ## What is left
 
-An operator who runs a member plainly, and within ten minutes starts it with the flag on an old copy, still starts a second history. That is the act itself, and the validators then stop the anchor.
+An operator who runs a member plainly, and within ten minutes starts it with the flag on an old copy, still started a second history. [A later note](telling-a-restore-from-a-restart.md) stops that, except on a new machine. That is the act itself, and the validators then stop the anchor.

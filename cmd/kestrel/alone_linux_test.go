@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,5 +80,18 @@ func TestAloneThatIsLeftInAUnitSignsFromNoBackup(t *testing.T) {
 		t.Errorf("nothing says that the flag is left:\n%s", said)
 	}
 	kill()
+
+	m.start()()
+	kill = m.start("--alone")
+	devnettest.Eventually(t, "a word on the old copy", func() bool {
+		status, _ := m.client.Status(t.Context())
+		return strings.Contains(status.Waiting, "an old copy that lacks")
+	})
+	kill()
+	for _, dir := range []string{m.cache + "/kestrel", fmt.Sprint("/dev/shm/kestrel-", os.Geteuid())} {
+		for _, note := range must.Get(filepath.Glob(fmt.Sprintf("%s/reset-%s-*.entries", dir, m.Genesis.ChainID()))) {
+			must.Pass(t, os.Remove(note))
+		}
+	}
 	m.startAlone()
 }

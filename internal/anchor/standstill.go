@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -64,13 +65,29 @@ func (s *standstill) beginEpoch(length time.Duration, escrow *Escrow) {
 	}
 }
 
+// MayCloseBy reports that an anchor which ran on from this log could have closed the chain by a date.
+func (l *Log) MayCloseBy(date chain.Time) bool {
+	s := l.standstill
+	if s == nil {
+		return false
+	}
+	lasted := s.Idle
+	if len(s.Waits) > 0 {
+		lasted = max(lasted, s.Waits[0].Lasted)
+	}
+	lasted += l.EpochLength() + date.Sub(l.Time()) // the present epoch counts whole
+	closes := func(r chain.Rules) bool { return r.CloseAfter > 0 && lasted >= closingLimit(r) }
+	return closes(l.Rules()) || closes(l.Rulebook().Newest())
+}
+
+func closingLimit(r chain.Rules) time.Duration { return max(r.CloseAfter, leastEpochs*r.Epoch) }
+
 // Standstill says how near the chain is to closing.
 func (l *Log) Standstill() api.Standstill {
-	s, limit := l.standstill, l.Rules().CloseAfter
-	if s == nil || limit == 0 || l.Closing() != nil {
+	s, limit := l.standstill, closingLimit(l.Rules())
+	if s == nil || l.Rules().CloseAfter == 0 || l.Closing() != nil {
 		return api.Standstill{}
 	}
-	limit = max(limit, leastEpochs*l.Rules().Epoch)
 	cause, lasted := api.NoFinalBatch, s.Idle
 	if len(s.Waits) > 0 && s.Waits[0].Lasted > lasted {
 		cause, lasted = api.UnsettledMovement, s.Waits[0].Lasted

@@ -163,6 +163,14 @@ func AreWitnesses(set *chain.Set, has func(chain.Key) bool) bool {
 	return !set.IsQuorum(others + set.Whole()/witnessShare)
 }
 
+// MayHideRescue reports that a set may have been rescued, and a block made final, though some keys say that they know nothing of it.
+// Liars among them may have been witnesses, together with the silent. By themselves they are a quorum under no list.
+func MayHideRescue(set *chain.Set, denies func(chain.Key) bool) bool {
+	liars, denying := (set.Whole()-1)/3, set.StakeOf(denies)
+	isSilent := func(v chain.Validator) bool { return !denies(v.Key) }
+	return slices.ContainsFunc(set.Seated(), isSilent) && !set.IsQuorum(denying-min(denying, liars)+set.Whole()/witnessShare)
+}
+
 // Replaced returns the sets that an unanchored reset to a cursor replaces by a change of the list, or of the seats before their deadline.
 // A restored anchor may hold a roll call of any of them, whose quorum need share nobody with the new set's.
 func (l *Log) Replaced(cursor uint64) (sets []*chain.Set) {

@@ -22,7 +22,7 @@ import (
 
 type anchorCommand struct {
 	Home  string `required:"" type:"path" placeholder:"DIR" help:"The member's folder, made by launch, group init, testnet or devnet."`
-	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good. It counts once, at a start that follows a run without it on this machine."`
+	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good, or for a restore that asks for it. It counts once, at a start that follows a run without it on this machine."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {
@@ -84,12 +84,13 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	if err != nil {
 		log.Warn("a folder is missing for the last reset, and for the note that --alone needs", "cause", err)
 	}
+	quick, _ := disk.SharedMemory() // OpenNotes has told of any failure
 	if !c.Alone {
 		watcher.Go(noteRuns(serving, h, notes, log))
 	}
 	err = h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: keys.ring, KeysFault: keys.lastFault, Token: h.Token,
-		Door: door, Dir: data, Memory: notes, Group: member, ListenFor: authority.RollCallTime,
+		Door: door, Dir: data, Memory: notes, QuickMemory: quick, Group: member, ListenFor: authority.RollCallTime,
 		Room:  func() (disk.Room, error) { return disk.RoomAt(h.Path(home.DataDir)) },
 		Mend:  func() error { return errors.Join(data.Mend(), raft.Mend()) },
 		Alone: c.Alone && notes.SpendRun(h, time.Now()), AloneFlag: c.Alone,

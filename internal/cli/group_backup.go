@@ -65,7 +65,7 @@ func (c *groupBackup) Run(ctx context.Context) error {
 	if err := errors.Join(os.Rename(draft, c.To), wholefile.SyncFolder(filepath.Dir(c.To))); err != nil {
 		return err
 	}
-	newest := dateOf(log.Entries(log.Len()-1, 1)[0].Time)
+	newest := dateOf(log.Time())
 	fmt.Printf("%s restores, with %d entries up to %s, and block %d final.\nIt holds the anchor's key and the operator's token, so guard it.\n", c.To, log.Len(), newest, log.Checkpoint().Height)
 	return nil
 }

@@ -209,6 +209,16 @@ func (c *RollCall) Complete(listened time.Duration) bool {
 	})
 }
 
+// RulesOutRescue reports that those who have yet to answer can't have rescued the chain, even with every liar among those who have.
+func (c *RollCall) RulesOutRescue() bool {
+	return !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool { return anchor.MayHideRescue(set, c.HasAgreed) })
+}
+
+// IsSuspended reports that a key has a seat and no vote. A rescue may have given it one.
+func (c *RollCall) IsSuspended(key chain.Key) bool {
+	return c.log.SuspendedAt(c.log.Required()).Has(key) || c.log.SuspendedAt(c.log.Registrations()).Has(key)
+}
+
 func (c *RollCall) needed() Sets {
 	sets := Sets{c.log.SetAt(c.log.Required())}
 	if pending := c.authority.Proofs.Pending(); pending != nil {

@@ -22,10 +22,12 @@ type Condition struct {
 	AloneOn anchor.Prefix `json:"alone_on,omitzero"`
 	// WantsLead says that it still holds that log, and the group lacks a part, which only a leader can hand over.
 	WantsLead bool `json:"wants_lead,omitempty"`
-	// LostReset is one that its machine has kept, and its log lacks.
+	// LostReset is one that its machine has kept, and the group's log may lack.
 	LostReset *anchor.KeptReset `json:"lost_reset,omitempty"`
 	// LostClosing is the same for the entry that closed the chain.
 	LostClosing *anchor.Entry `json:"lost_closing,omitempty"`
+	// Reach is the length at which its machine last saw the log, or 0 if that has kept no notes.
+	Reach uint64 `json:"reach,omitempty"`
 	// QuorumTrip is the round trip within which a quorum of validators reaches it, or 0 if it does not know.
 	QuorumTrip time.Duration `json:"quorum_trip,omitempty"`
 	Upkeep

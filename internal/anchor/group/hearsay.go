@@ -56,7 +56,7 @@ func (m *Member) hearsSureGroup() bool {
 			return true
 		}
 	}
-	return m.sure.voters() > 1 && m.sure.isMajority(func(name string) bool { return name == m.cfg.Name || (m.isInTouch(name) && m.sureURL(name) != "") })
+	return m.sure.voters() > 1 && m.sure.IsMajority(func(name string) bool { return name == m.cfg.Name || (m.isInTouch(name) && m.sureURL(name) != "") })
 }
 
 // sureURL returns that of a member which has lately greeted this one from its seat in the sure roster, or "".

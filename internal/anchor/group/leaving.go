@@ -105,7 +105,7 @@ func (m *Member) lastLed() time.Time {
 }
 
 func (m *Member) noteStuck() {
-	stuck := m.leader() == "" && m.known.isMajority(m.isInTouch)
+	stuck := m.leader() == "" && m.known.IsMajority(m.isInTouch)
 	for _, h := range m.hellos {
 		stuck = stuck && h.Leader == ""
 	}

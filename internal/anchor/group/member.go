@@ -191,7 +191,7 @@ func (m *Member) Output(now time.Time) Output {
 	m.setTime(now)
 	m.dropHearsay()
 	m.noteStuck()
-	if m.known.isMajority(m.isInTouch) {
+	if m.known.IsMajority(m.isInTouch) {
 		m.soughtSince = time.Time{}
 	}
 	if why := m.reasonToLeave(); why != "" {

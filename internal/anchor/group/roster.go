@@ -109,7 +109,8 @@ func (r Roster) count(has func(name string) bool) (n int) {
 
 func (r Roster) voters() int { return r.count(func(string) bool { return true }) }
 
-func (r Roster) isMajority(has func(name string) bool) bool { return r.count(has) > r.voters()/2 }
+// IsMajority reports that some members have most of the votes.
+func (r Roster) IsMajority(has func(name string) bool) bool { return r.count(has) > r.voters()/2 }
 
 // with returns the next roster, in which a seat is new or changed.
 func (r Roster) with(seat Seat, now time.Time) Roster {

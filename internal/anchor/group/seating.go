@@ -36,7 +36,7 @@ func (m *Member) Remove(name string) error {
 		return fmt.Errorf("%s is the only member that votes", name)
 	case votes && !m.isRosterSettled():
 		return ErrBusy
-	case !next.isMajority(func(name string) bool { return m.isCaughtUp(m.lineup.holder(name).Voter) }):
+	case !next.IsMajority(func(name string) bool { return m.isCaughtUp(m.lineup.holder(name).Voter) }):
 		return fmt.Errorf("without %s, too few of the other members are up for a majority", name)
 	case name == m.cfg.Name:
 		m.handOver()

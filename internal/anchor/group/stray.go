@@ -75,7 +75,7 @@ func (m *Member) isStray(name string) bool {
 // nothing more, and one of them saved each entry that it did commit. Unless that disk is old, the best log has them all.
 func (m *Member) mayCall() bool {
 	pending := m.pending()
-	if !m.mayFound() || m.health().isHung() || !m.known.isMajority(m.isStray) || !pending.isMajority(m.isStray) {
+	if !m.mayFound() || m.health().isHung() || !m.known.IsMajority(m.isStray) || !pending.IsMajority(m.isStray) {
 		return false
 	}
 	own := m.rank()

@@ -289,7 +289,7 @@ func (w *world) judge(h *host) {
 	isGood := func(name string) bool { return (name == h.name || m.called[name] != 0) && !w.hostOf(name).old }
 	switch {
 	case m.lineup.Roster.Version < w.copied.Version: // its roll call will stop it
-	case m.known.isMajority(isGood) && m.pending().isMajority(isGood) && !w.missedRoster(m.known):
+	case m.known.IsMajority(isGood) && m.pending().IsMajority(isGood) && !w.missedRoster(m.known):
 		if m.known.count(isGood) <= len(m.called) {
 			w.seen["founding that survives an old disk"]++
 		}

@@ -94,7 +94,9 @@ type Config struct {
 	Room      func() (disk.Room, error)
 	KeysFault func() error
 	// Memory has folders that no restored home takes back, the least likely to be an old copy first.
-	Memory []disk.Dir
+	// QuickMemory is the one among them that needs no disk, or nil.
+	Memory      []disk.Dir
+	QuickMemory disk.Dir
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
 	// With no Dir, Raft's log is kept in memory, which only an anchor that stays alone can afford.
 	Group group.Config
@@ -160,8 +162,7 @@ func newServer(cfg Config) (*server, error) {
 	decider, err := service.Open(service.Config{
 		Genesis: g, Keys: ring, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
 		FirstProtocol: cfg.FirstProtocol, Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
-		Memory:  service.Memory{Dirs: cfg.Memory, Name: service.MemoryName(g.ChainID(), cfg.Group.Name)},
-		Members: func() []group.MemberStatus { return s.group.Status().Members },
+		Memory: cfg.memory(), Members: func() []group.MemberStatus { return s.group.Status().Members },
 	})
 	if err != nil {
 		return nil, err
@@ -197,6 +198,10 @@ func newServer(cfg Config) (*server, error) {
 
 func (s *server) protocol() release.Protocol { return s.latest.Load().Log().Protocol() }
 
+func (cfg *Config) memory() service.Memory {
+	return service.Memory{Dirs: cfg.Memory, Quick: cfg.QuickMemory, Name: service.MemoryName(cfg.Genesis.ChainID(), cfg.Group.Name)}
+}
+
 func (cfg *Config) member() group.Config {
 	member := cfg.Group
 	member.Chain, member.Token, member.Log = cfg.Genesis.ChainID(), service.HashToken(cfg.Token), cfg.Log
@@ -218,7 +223,7 @@ func (s *server) work(ctx context.Context, more ...func(context.Context) error) 
 	for _, worker := range more {
 		workers.Go(func() error { return worker(running) })
 	}
-	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles, s.watchMachine} {
+	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles, s.watchMachine, s.keepReach} {
 		workers.Go(func() error { worker(running); return nil })
 	}
 	err := workers.Wait()

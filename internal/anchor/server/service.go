@@ -172,6 +172,26 @@ func (s *server) keepTime(ctx context.Context) {
 	}
 }
 
+// keepReach writes the member's reach where a reboot leaves it, until ctx ends. No change of the log waits for that.
+func (s *server) keepReach(ctx context.Context) {
+	memory, warn := s.cfg.memory(), rate.Sometimes{Interval: time.Hour}
+	var kept uint64
+	keep := func() {
+		if reach := s.latest.Load().Reach(); reach != kept {
+			kept = reach
+			if err := memory.KeepReach(reach); err != nil {
+				warn.Do(func() { s.log.Warn(service.ReachWarning, "cause", err) })
+			}
+		}
+	}
+	defer keep()
+	for ctx.Err() == nil {
+		s.await(ctx, time.Hour, func(v *view) bool { return v.Reach() != kept })
+		keep()
+		_ = wait.For(ctx, service.KeepReachEvery)
+	}
+}
+
 // machine is the shared service as the group calls it.
 type machine struct{ *shared }
 

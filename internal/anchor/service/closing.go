@@ -49,7 +49,6 @@ func (n *notes) recallClosing() {
 	}
 }
 
-// rememberClosing must come before anyone can read the log.
 func (n *notes) rememberClosing() {
 	if log := n.authority.Log(); n.isClosed() && !n.closing.isLogs {
 		n.closing = keptClosing{new(log.Entries(log.Closing().Index, 1)[0]), true}
@@ -68,8 +67,8 @@ func (n *notes) ownLostClosing() *anchor.Entry {
 // lostClosing returns any member's. One that later blocks have passed was of an anchor which ran on by itself after a restore.
 func (n *notes) lostClosing() *anchor.Entry {
 	noted := []*anchor.Entry{n.ownLostClosing()}
-	if n.cfg.Members != nil && !n.isClosed() {
-		for _, m := range n.cfg.Members() {
+	if !n.isClosed() {
+		for _, m := range n.members() {
 			noted = append(noted, m.LostClosing)
 		}
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,9 @@ import (
 // which neither a backup nor any node in reach has heard of. It can only make a roll call wait for more, so any copy counts.
 type Memory struct {
 	Dirs []disk.Dir
-	Name string
+	// Quick is the one among them that needs no disk, or nil.
+	Quick disk.Dir
+	Name  string
 }
 
 // notes are what the Memory holds, as this process has read or written it.
@@ -24,6 +27,9 @@ type notes struct {
 	remembered     *anchor.KeptReset
 	rememberedFork chain.Hash
 	closing        keptClosing
+	// reach is 0 if this machine has never seen the log in a group that signs. keptReach is the last that went to the Quick folder.
+	reach, keptReach uint64
+	reachFails       bool
 }
 
 // MemoryName names a member's file.
@@ -51,11 +57,31 @@ func recall[T any](n *notes, name, what string) (note *T) {
 
 // remember only warns of a failure, since the note is a spare copy, and all members would stop together.
 func (n *notes) remember(name string, note any, warning string) {
-	for _, dir := range n.cfg.Memory.Dirs {
-		if err := disk.Replace(dir, name, disk.Bytes(codec.Encode(note))); err != nil {
-			n.log.Warn(warning, "cause", err)
-		}
+	if err := writeNote(n.cfg.Memory.Dirs, name, note); err != nil {
+		n.log.Warn(warning, "cause", err)
 	}
+}
+
+func writeNote(dirs []disk.Dir, name string, note any) (err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, disk.Replace(dir, name, disk.Bytes(codec.Encode(note))))
+	}
+	return err
+}
+
+// update must come before anyone can read the log.
+func (n *notes) update() {
+	n.rememberReset()
+	n.rememberClosing()
+	n.extendReach()
+}
+
+// told is what the leader must hear of. Until the group signs, its log may lack what this member's has.
+func (n *notes) told() (*anchor.KeptReset, *anchor.Entry) {
+	if n.isSigning() {
+		return n.lostReset(), n.ownLostClosing()
+	}
+	return n.remembered, n.closing.entry
 }
 
 func (n *notes) recallReset() {
@@ -70,7 +96,7 @@ func (n *notes) lostReset() *anchor.KeptReset {
 	return nil
 }
 
-// rememberReset must come before anyone can read the log. It gives up a lost reset only once a roll call has.
+// rememberReset gives up a lost reset only once a roll call has.
 func (n *notes) rememberReset() {
 	log := n.authority.Log()
 	if log.Fork() == log.FirstFork() || log.OpeningHash(log.Fork()) == n.rememberedFork || n.lostReset() != nil {
@@ -87,9 +113,7 @@ func (n *notes) rememberReset() {
 // recallLostResets takes every member's, since only one machine may be left.
 func (c *call) recallLostResets() {
 	c.Recall(c.notes.lostReset())
-	if c.cfg.Members != nil {
-		for _, m := range c.cfg.Members() {
-			c.Recall(m.LostReset)
-		}
+	for _, m := range c.members() {
+		c.Recall(m.LostReset)
 	}
 }

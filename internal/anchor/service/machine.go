@@ -88,7 +88,7 @@ func (s *Service) Restore(data []byte) error {
 	if err != nil {
 		return err
 	}
-	s.state, s.restored = saved.state, s.clock.Steady()
+	s.state, s.restored, s.replaying = saved.state, s.clock.Steady(), true
 	s.authority.Restore(s.now(), saved.Agreed)
 	return nil
 }
@@ -142,8 +142,7 @@ func (s *Service) Apply(data []byte) error {
 		s.enter(c.Stage, c.Roll)
 	}
 	s.spendWord()
-	s.notes.rememberReset()
-	s.notes.rememberClosing()
+	s.notes.update()
 	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest
 		if err := release.Newest().CheckReaches(s.authority.Log().Protocol()); err != nil {
 			return err

@@ -24,7 +24,8 @@ type seating struct {
 
 // Seat implements group.Machine.
 func (s *Service) Seat(roster group.Roster) error {
-	s.seating.roster = roster
+	s.seating.roster, s.replaying = roster, false
+	s.notes.update()
 	s.advance()
 	return nil
 }
@@ -55,8 +56,7 @@ func (s *Service) HearRoster(body []byte) error {
 		return api.Refuse(api.CodeBadRequest, "want the body of a members entry, signed by a key that this member holds")
 	}
 	// New homes must wait for one that has a log. And a version is a date, so one that the log has passed is of a second history.
-	last := log.Entries(max(log.Len(), 1)-1, 1)
-	if len(s.cfg.Members()) > 0 && (len(last) == 0 || chain.Time(shown.Version) > last[0].Time) {
+	if len(s.cfg.Members()) > 0 && (log.Len() == 0 || chain.Time(shown.Version) > log.Time()) {
 		shown.Hearsay = true
 		s.port.Learn(shown.Roster)
 	}

@@ -31,6 +31,8 @@ type call struct {
 	shown map[chain.Key]history
 	// wentOn holds those whose history went on without the end of this log, with where the two part.
 	wentOn map[chain.Key]parting
+	// doubted is the doubt that last kept it from ending.
+	doubted string
 }
 
 func (m *member) newCall() *call {
@@ -76,7 +78,9 @@ func (m *member) waiting() string {
 	case m.turn != nil && (m.turn.call.ahead != nil || m.turn.call.Lacks() || m.seating.lacksRoster() || m.lacksHandover()):
 		return "the validators to hand back the entries that its disk lacks"
 	case m.turn != nil && m.turn.call.MissesRecalled():
-		return "the validators of a reset that it has signed and its log lacks, even with --alone; see \"If the validators are gone\" in docs/anchor.md"
+		return lacksReset
+	case m.turn != nil && m.turn.call.doubted != "":
+		return m.turn.call.doubted
 	}
 	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake, also of any set whose deadline has passed"
 }
@@ -136,13 +140,17 @@ func (c *call) goOnCalling() *command {
 func (c *call) stageAfterCall() Stage {
 	listened := c.clock.since(c.listening)
 	lacks := c.Lacks() || c.LacksReset() || c.isHandingBack(anyReader)
-	switch {
+	switch c.doubted = ""; {
 	case c.ahead != nil || c.isEarly() || c.clock.since(c.began) < c.cfg.ListenFor || (lacks && c.isArriving()):
 		return Calling
 	case c.Complete(listened) && !c.seating.lacksMembers() && !c.seating.lacksRoster() && !c.lacksHandover():
-		return Signing
-	case c.isAlone() && listened >= c.cfg.ListenFor && (!c.MissesRecalled() || c.isClosed() || c.notes.lostClosing() != nil):
-		return Alone
+		if c.doubted = c.doubt(); c.doubted == "" {
+			return Signing
+		}
+	case c.isAlone() && listened >= c.cfg.ListenFor:
+		if c.doubted = c.doubtOfTheWord(); c.doubted == "" {
+			return Alone
+		}
 	}
 	return Calling
 }
@@ -180,7 +188,7 @@ func (c *call) count(h *remote.Holding) {
 		c.Covers(h.Reader)
 	}
 	switch {
-	case !c.IsValidator(h.Reader):
+	case !c.IsValidator(h.Reader) && !c.IsSuspended(h.Reader):
 	case h.HasPartner():
 		c.AgreesWith(h.Reader, h.Partner)
 	default:

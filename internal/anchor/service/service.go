@@ -68,6 +68,8 @@ type member struct {
 	state state
 	// restored is when the group last set the state.
 	restored time.Time
+	// replaying lasts from then until it has given the roster. Meanwhile the state may be an earlier group's.
+	replaying bool
 	// turn is nil unless this member leads.
 	turn    *turn
 	seating seating
@@ -101,6 +103,7 @@ func Open(cfg Config) (*Service, error) {
 	s := &Service{member: m, enactor: enactor{m}}
 	s.notes.recallReset()
 	s.notes.recallClosing()
+	s.notes.recallReach()
 	if cfg.Alone {
 		s.word.on = a.Log().Whole()
 	}
@@ -122,6 +125,16 @@ func (s *Service) Close() error {
 // Authority returns the member's copy of the log, for reading only.
 func (s *Service) Authority() *authority.Authority { return s.authority }
 
+// isSigning reports that this member is in a group whose roll call has ended.
+func (m *member) isSigning() bool { return m.state.Stage.Signs() && !m.replaying }
+
+func (m *member) members() []group.MemberStatus {
+	if m.cfg.Members == nil {
+		return nil
+	}
+	return m.cfg.Members()
+}
+
 func (m *member) now() chain.Time { return chain.TimeOf(m.clock.date()) }
 
 const (
@@ -134,6 +147,7 @@ const (
 // Tick does whatever time has made due, and returns the longest wait until the next. A new View may shorten that.
 func (s *Service) Tick() time.Duration {
 	s.spendWord()
+	s.notes.keepReach()
 	t := s.turn
 	// A command in flight is dated by the clock as it is.
 	if step := s.clock.dueStep(); step != 0 && (t == nil || t.inFlight == nil) {

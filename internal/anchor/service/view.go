@@ -48,6 +48,7 @@ type standing struct {
 	wantsLead       bool
 	lostReset       *anchor.KeptReset
 	lostClosing     *anchor.Entry
+	reach           uint64
 	calendar        calendar
 	moves           *remote.Moves
 }
@@ -60,8 +61,9 @@ func (s *Service) View() *View {
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Proofs.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		lostReset: s.notes.lostReset(), lostClosing: s.notes.ownLostClosing(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
+		reach:     s.notes.reach, calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
+	now.lostReset, now.lostClosing = s.notes.told()
 	if s.turn != nil {
 		now.moves = s.turn.moves.list
 	}
@@ -96,8 +98,14 @@ func (v *View) Now() time.Time { return v.calendar.date() }
 
 // Condition is what this member tells the others, but for any damage.
 func (v *View) Condition() group.Condition {
-	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead, LostReset: v.lostReset, LostClosing: v.lostClosing}
+	return group.Condition{
+		Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead,
+		LostReset: v.lostReset, LostClosing: v.lostClosing, Reach: v.reach,
+	}
 }
+
+// Reach returns the length at which this machine last saw the log in a group that signs, or 0.
+func (v *View) Reach() uint64 { return v.reach }
 
 // ClockLead returns how far the machine's clock has been set ahead of that.
 func (v *View) ClockLead() time.Duration { return v.calendar.lead() }

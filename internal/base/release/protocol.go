@@ -74,6 +74,8 @@ const (
 	QueuedOrphans Protocol = 9
 	// Intents let voters make an instalment while its proposer does.
 	Intents Protocol = 9
+	// Reaches let a roll call doubt members that have no note of the log's length. An earlier build keeps none.
+	Reaches Protocol = 9
 
 	newest Protocol = 9
 )

@@ -35,6 +35,8 @@ type anchorGroup struct {
 	listenFor time.Duration
 }
 
+const noteName = "reset"
+
 // An anchorMember is a machine of the group.
 type anchorMember struct {
 	g           *anchorGroup
@@ -43,7 +45,7 @@ type anchorMember struct {
 	roster group.Roster
 	disks  memberDisks
 	backup *memberDisks
-	// memory outlasts a process and a restore.
+	// memory holds its notes, and outlasts a restore and a power cut.
 	memory *disk.Memory
 	fuse   *fuse
 	life   *memberLife
@@ -171,7 +173,7 @@ func (m *anchorMember) start() {
 	life.Service, err = service.Open(service.Config{
 		Genesis: w.genesis, Keys: ring, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone, ListenFor: m.g.listenFor,
 		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.date}, Log: log,
-		Memory:  service.Memory{Dirs: []disk.Dir{m.memory}, Name: "reset"},
+		Memory:  service.Memory{Dirs: []disk.Dir{m.memory}, Quick: m.memory, Name: noteName},
 		Members: func() []group.MemberStatus { return life.raft.Status().Members },
 	})
 	w.must(err)
@@ -267,8 +269,13 @@ func (m *anchorMember) kill() { m.stop((*disk.Memory).Clone) }
 
 // cutPower loses those.
 func (m *anchorMember) cutPower() {
-	m.memory = disk.NewMemory()
 	m.stop(func(d *disk.Memory) *disk.Memory { return d.Crash(m.g.w.dice.Rand) })
+}
+
+// changeMachine keeps only its home.
+func (m *anchorMember) changeMachine() {
+	m.cutPower()
+	m.memory = disk.NewMemory()
 }
 
 func (m *anchorMember) stop(survivor func(*disk.Memory) *disk.Memory) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -139,7 +140,16 @@ func (g *anchorGroup) restoreToSign(backup []memberDisks) {
 	m := pick(g.w.dice, g.members...)
 	m.kill()
 	m.alone = true
-	if m.start(); !g.w.runUntil(wholeLimit, g.signs) {
+	if m.start(); g.w.runUntil(commitLimit, g.signs) {
+		return
+	}
+	if leader := g.leader(); leader != nil && strings.Contains(leader.life.View().Waiting, "an old copy that lacks") {
+		g.killAll() // there is no newer backup, so the operator gives those entries up
+		g.each(func(m *anchorMember) { _ = m.memory.Remove(noteName + service.ReachNote) })
+		m.alone = true
+		g.each((*anchorMember).start)
+	}
+	if !g.w.runUntil(wholeLimit, g.signs) {
 		g.w.fail(checkCloses, "the anchor does not sign with --alone: %s", g.describe())
 	}
 }

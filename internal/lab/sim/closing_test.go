@@ -51,13 +51,31 @@ func TestOneMembersNoteKeepsAChainClosed(t *testing.T) {
 		w.endChain(ending{death: "all are lost"})
 		for i, m := range g.members {
 			if i != int(w.plan.seed%3) {
-				m.cutPower()
+				m.changeMachine()
 			}
 		}
 		each(w.nodes, (*node).start)
 		g.restoreToSign(backup)
 		w.runFor(commitLimit)
 		w.expect(g.leader().life.Authority().Log().Closing() != nil, "the chain is open again")
+	})
+}
+
+// No validator has read the closing, and they all answer the roll call.
+func TestARestoreOnNewMachinesOpensNoClosedChain(t *testing.T) {
+	t.Parallel()
+	playClosable(t, 2, 3, func(w *world, g *anchorGroup) {
+		backup := g.copyDisks()
+		w.endChain(ending{death: "all are lost"})
+		g.checks.mayCall = true
+		for i, m := range g.members {
+			m.changeMachine()
+			m.putBack(backup[i])
+		}
+		each(w.nodes, (*node).start)
+		g.each((*anchorMember).start)
+		w.expect(!w.runUntil(time.Minute, g.signs), "the chain is open again")
+		w.expect(strings.Contains(g.leader().life.View().Waiting, "may have closed"), "%s", g.describe())
 	})
 }
 

@@ -358,11 +358,16 @@ func TestARestoreAtEachStepOfARescueKeepsEveryFinalBlock(t *testing.T) {
 				g.checks.mayLoseFrom = w.model.entries
 				w.within(rescueLimit, name, func() bool { return step.reached(w) })
 				if g.restoreAll(); w.plan.seed%2 == 1 { // the members' notes go too
-					g.cutPower()
+					g.each((*anchorMember).changeMachine)
 				}
 				g.each((*anchorMember).start)
 				if w.plan.seed%3 == 2 || (step.needsLost && !w.runUntil(rescueLimit, g.signs)) {
 					each(w.nodes, (*node).start)
+				} else if w.plan.seed%2 == 1 && !step.needsLost { // for all that new machines know, the lost half has had a rescue of its own
+					w.expect(!w.runUntil(rescueLimit, g.signs), "it signs with no word from the lost half")
+					g.members[0].kill()
+					g.members[0].alone = true
+					g.members[0].start()
 				}
 				w.finalizePayment(2 * rescueLimit)
 			})
