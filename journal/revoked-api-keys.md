@@ -15,7 +15,7 @@
 
 **The wait.** A node takes none of its file's keys until its log is as new as its start. That would blind scrapers whenever a node restarts while the anchor is down. So a note in the machine's memory spares a restart the wait, and only a reboot or a move has it.
 
-**What is left.** A revocation that never reached the anchor dies with its machine. A restored member of the anchor takes a key until it has caught up, since nodes may need their keys to reach it. And followers' keys are free, so strangers can use up the 4,096 places that anyone may take. Evicting old marks would let them bring a key back, which is worse. Validators and the anchor keep places of their own.
+**What is left.** A revocation that never reached the anchor dies with its machine. And followers' keys are free, so strangers can use up the 4,096 places that anyone may take. Evicting old marks would let them bring a key back, which is worse. Validators and the anchor keep places of their own.
 
 ## The finer rules
 
@@ -23,6 +23,6 @@ The manual leaves these out, since only a reader of the code needs them.
 
 `apikey remove` leaves a row named `revoked.…` in the file. The running server has the anchor log a hash of that key within a few seconds, and keeps it in the home's `revoked-keys/` too. So neither an older file nor an old backup on a new machine brings the key back. A node's revocations hold for every node that runs under its key, and a member's hold for all members.
 
-After a reboot or a move, a node answers the keys in its file with 503 until it has read the anchor's log, as it must before it is ready. A `witness` volume spares it that after a reboot. The probes, calls that need no key and commands that are given `--home` don't wait. A member can't wait, since nodes may need their keys to bring it the log, so a restored one takes a revoked key until it has caught up.
+After a reboot or a move, a node answers the keys in its file with 503 until it has read the anchor's log, as it must before it is ready. A `witness` volume spares it that after a reboot. The probes, calls that need no key and commands that are given `--home` don't wait. A member waits too, [but for the calls of its roll call](bugs/restored-member-takes-a-revoked-key.md).
 
 Only a logged revocation outlasts the machine. So if you remove a key while its server is stopped, or while the anchor is down, back the file up. The log takes 4,096 revocations from anyone. After that it takes them only from the anchor and from keys with stake, until each has 64 or the log has 12,288. A server warns in its log while one of its own is missing there.

@@ -9,6 +9,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/keys"
 )
@@ -16,13 +18,31 @@ import (
 // A registry is the log as a member's gate sees it.
 type registry struct{ *server }
 
-// Revoked goes by whatever log the member has, since nodes need their keys to bring a restored anchor the rest.
+var errLogMayBeOld = errors.New("this member has yet to vote in a group that signs")
+
+// Revoked is sure once the member has its vote, which it gets only with the whole log.
 func (r registry) Revoked(ctx context.Context) (marks []chain.Hash, err error) {
+	votes := r.group.Status().Waiting == ""
 	err = r.with(ctx, func(s *service.Service) error {
-		marks = s.Desk().RevokedAPIKeys()
+		var isSigning bool
+		if marks, isSigning = s.Desk().RevokedAPIKeys(); !votes || !isSigning {
+			return errLogMayBeOld
+		}
 		return nil
 	})
 	return marks, err
+}
+
+// bringsLog picks the calls by which nodes answer a roll call, for which they may need their keys. None of them reads the log.
+func (s *server) bringsLog(r *http.Request) bool {
+	reign := s.reign.Load()
+	if isLed := reign.Leader != (group.Seat{}); isLed && (!reign.Role.Votes() || s.latest.Load().Stage.Signs()) {
+		return false // it only has to catch up
+	}
+	if r.URL.Path == "/v1/log" {
+		return s.isSigned(new(readHolding(&query{request: r})))
+	}
+	return r.URL.Path == statusPath || r.URL.Path == remote.RosterPath
 }
 
 // Revoke takes the way that a node's request to this member would.

@@ -132,7 +132,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	serve := func(listener net.Listener, door intake.Door, from origin) func(context.Context) error {
 		web := &intake.Server{
 			Door: door, Connections: maxConnections, Relayed: from == fromMember, OperatorPaths: []string{"/metrics"},
-			KeylessPaths: []string{live.Path}, ReadTimeout: remote.TransferTimeout, Log: cfg.Log,
+			KeylessPaths: []string{live.Path}, EndsDoubt: s.bringsLog, ReadTimeout: remote.TransferTimeout, Log: cfg.Log,
 		}
 		return func(ctx context.Context) error {
 			s.awaitFirstTurn(ctx)
@@ -149,6 +149,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		defer stop()
 		defer context.AfterFunc(asked, func() { s.group.Resign(ctx); stop() })()
 	}
+	cfg.Door.Gate.Doubt()
 	follow := func(ctx context.Context) error { cfg.Door.Gate.Follow(ctx, registry{s}); return nil }
 	return s.work(ctx, follow, serve(listener, cfg.Door, fromClient), serve(s.group.Forwarded(), intake.Door{}, fromMember))
 }

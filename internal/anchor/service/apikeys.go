@@ -5,9 +5,9 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 )
 
-// RevokedAPIKeys returns the marks of those that any member has revoked.
-func (d *Desk) RevokedAPIKeys() []chain.Hash {
-	return d.authority.Log().RevokedAPIKeys(d.cfg.Genesis.Anchor)
+// RevokedAPIKeys returns the marks of those that any member has revoked. Until its group signs, this member's log may be an old copy.
+func (d *Desk) RevokedAPIKeys() (marks []chain.Hash, isSigning bool) {
+	return d.authority.Log().RevokedAPIKeys(d.cfg.Genesis.Anchor), d.isSigning()
 }
 
 // RequestRevocation returns this member's request to log one more.

@@ -89,17 +89,18 @@ func (g Gate) find(secret string) *apikey.Key {
 }
 
 // admit returns the request's key, if it has one.
-func (g Gate) admit(r *http.Request, isOperators, isStranger bool) (key *apikey.Key, refusal *api.Error) {
+func (g Gate) admit(r *http.Request, isOperators, isStranger bool, endsDoubt func(*http.Request) bool) (key *apikey.Key, refusal *api.Error) {
 	if g.gate == nil {
 		return nil, nil
 	}
 	if secret := secretOf(r); secret != "" {
-		doubts := g.doubts.Load() // it ends only after the marks have come
+		// The doubt ends only after the marks have come.
+		doubts := g.doubts.Load() && g.keys.Load().Find(secret) != nil && (endsDoubt == nil || !endsDoubt(r)) && g.staysInDoubt(r.Context())
 		if key = g.find(secret); key == nil {
 			return nil, api.Refuse(api.CodeUnauthorized, "this server does not know that API key")
 		}
 		if doubts && g.own.Find(secret) == nil {
-			return nil, &api.Error{Code: api.CodeNotReady, Message: "this node has yet to hear from the anchor which API keys are revoked", RetryAfterMS: 1000}
+			return nil, &api.Error{Code: api.CodeNotReady, Message: "this server has yet to learn from the anchor's log which API keys are revoked", RetryAfterMS: 1000}
 		}
 	}
 	switch {
@@ -133,7 +134,7 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
 	if !isOperators && AnswerPreflight(w, r) { // a browser sends no key with one
 		return false
 	}
-	key, refusal := s.Gate.admit(r, isOperators, isOperators && s.isStranger(r, l))
+	key, refusal := s.Gate.admit(r, isOperators, isOperators && s.isStranger(r, l), s.EndsDoubt)
 	if refusal != nil {
 		if !isOperators {
 			w.Header().Set("Access-Control-Allow-Origin", "*")

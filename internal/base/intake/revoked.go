@@ -23,14 +23,28 @@ var errNotTaken = errors.New("the anchor's log has no room for it, or this serve
 
 // A Registry keeps a server's revoked keys where no restore of its machine reaches.
 type Registry interface {
-	// Revoked returns their marks, or an error if it can't yet tell that it has them all.
+	// Revoked returns their marks, with an error if it can't yet tell that it has them all.
 	Revoked(context.Context) ([]chain.Hash, error)
 	Revoke(context.Context, chain.Hash) error
 }
 
 // Doubt has the gate take none of the file's keys until Follow has heard from a registry,
 // since the home may be an old backup. A machine that has heard one before remembers what it said.
-func (g Gate) Doubt() { g.doubts.Store(!g.memory.IsVouchedFor()) }
+func (g Gate) Doubt() {
+	if g.gate != nil {
+		g.doubts.Store(!g.memory.IsVouchedFor())
+	}
+}
+
+// staysInDoubt waits a moment first, since the registry may have its answer and not have been asked yet.
+func (g Gate) staysInDoubt(ctx context.Context) bool {
+	for began := time.Now(); g.doubts.Load(); {
+		if time.Since(began) > 2*doubtCheck || wait.For(ctx, doubtCheck/5) != nil {
+			return true
+		}
+	}
+	return false
+}
 
 // Follow has the gate refuse the keys that a registry lists, and tells that of the server's own, until ctx ends.
 func (g Gate) Follow(ctx context.Context, r Registry) {
@@ -41,10 +55,12 @@ func (g Gate) Follow(ctx context.Context, r Registry) {
 	for remembered := -1; ctx.Err() == nil; {
 		pause, file := rereadEvery, g.keys.Load()
 		logged, err := r.Revoked(ctx)
+		if err == nil || len(logged) > 0 {
+			g.logged.Store(&logged)
+		}
 		if err != nil && !file.isEmpty {
 			pause = doubtCheck
 		} else if err == nil {
-			g.logged.Store(&logged)
 			g.doubts.Store(false)
 			if len(logged) != remembered && !file.isEmpty { // a server with no keys need leave no trace
 				remembered = len(logged)

@@ -52,6 +52,8 @@ type Server struct {
 	Relayed bool
 	// OperatorPaths are the patterns of the calls that the Gate may keep private. KeylessPaths have a guard of their own.
 	OperatorPaths, KeylessPaths []string
+	// EndsDoubt, if set, picks the calls that a Gate in doubt lets pass, since its Registry can learn nothing without them.
+	EndsDoubt func(*http.Request) bool
 	// A zero WriteTimeout leaves that deadline to the handler.
 	ReadTimeout, WriteTimeout time.Duration
 	// Refuse, if set, answers a request past the limit of connections, in place of a plain 429.
