@@ -74,7 +74,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Progress.Config = progress.Config{
 		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.lanes.Disk, Signing: r.signing, Cores: r.backlog,
-		Speed: r.lanes.Speed, Height: &r.Height, Orphans: &r.Orphans,
+		Speed: r.lanes.Speed, Height: &r.Height, Orphans: &r.Orphans, Failing: func() bool { return r.Ready.Start.Health().Failing() },
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}
 	r.Mandates.Config = mandate.Config{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -46,6 +47,26 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 					}
 				})
 			})
+		})
+	}
+}
+
+// Without the leaver the quorum needs a validator whose disk is full, and which has yet to fall far behind.
+func TestARemovalWaitsForAValidatorWhoseDiskHasJustFilled(t *testing.T) {
+	t.Parallel()
+	for _, fullFor := range []time.Duration{0, 10 * time.Second} {
+		play(t, 5, func(p *plan) {
+			p.spares, p.relay, p.epoch, p.blockInterval = 1, false, 10*time.Minute, chain.DefaultBlockInterval
+		}, func(w *world) {
+			w.commitBlocks(4)
+			full := w.nodes[3].process.replica.Upkeep
+			full.SetDisk(replica.Disk{Size: 1 << 30})
+			w.runFor(fullFor)
+			w.remove(w.nodes[0].id)
+			w.commitBlocks(100)
+			w.expect(w.model.head().Cursor == 0, "the removal was included")
+			full.SetDisk(replica.Disk{Free: 1 << 30, Size: 1 << 30})
+			w.within(time.Minute, "the removal is included", func() bool { return w.model.head().Cursor == 1 })
 		})
 	}
 }

@@ -40,6 +40,8 @@ type Status struct {
 	Slow bool `json:"slow,omitempty"`
 	// Turns is its word on who proposes first at the coming heights.
 	Turns Turns `json:"turns,omitzero"`
+	// Failing says that its disk is full or its work hangs, so that no coming set may count on its vote.
+	Failing bool `json:"failing,omitempty"`
 	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
 	Swamped bool `json:"swamped,omitempty"`
 	// Speed is how many entries it executes and stores in a second, or 0 if it does not know. Proposers fit their batches to a quorum's.

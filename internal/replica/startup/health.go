@@ -44,9 +44,12 @@ type Health struct {
 // Works reports that the node's own disk and ledger would let it vote.
 func (h Health) Works() bool { return h.Stuck < failingAfter }
 
+// Failing reports that the node can vote for no batch until its machine is mended.
+func (h Health) Failing() bool { return h.Hung >= failingAfter || h.Full }
+
 // Able reports that the anchor may count on the node, should it have to go on without a quorum.
 // A long job is no reason for a rescue, since it ends by itself, and the other validators mostly have the same.
-func (h Health) Able() bool { return h.Hung < failingAfter && !h.Full && h.Outnumbered == 0 }
+func (h Health) Able() bool { return !h.Failing() && h.Outnumbered == 0 }
 
 // KeepsLease leaves out a wait for the survey or the guard, since a standby would have the same wait.
 func (h Health) KeepsLease() bool {

@@ -108,7 +108,7 @@ func (b *Heart) hasNews() bool {
 	told := &b.told
 	return (b.calls() && !told.Calls) || told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
 		told.Custody != b.Prove.Custody() && b.Prove.Custody() != nil || told.InTree == b.Tree.InMesh() || told.Slow != b.Peers.SaysSlow(b.Self) || !told.Cancelling && b.Spread.Owner.Cancelling() ||
-		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self) || told.Spared&^b.Net.Gatherer.Spared() != 0
+		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Failing != b.Progress.Failing() || told.Swamped != b.Peers.Swamped(b.Self) || told.Spared&^b.Net.Gatherer.Spared() != 0
 }
 
 func (b *Heart) takesTurnsBack() bool {

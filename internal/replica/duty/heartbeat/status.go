@@ -16,7 +16,7 @@ func (b *Heart) Status() *wire.Status {
 		Oldest: oldest.Seq + 1, Held: b.Progress.Held(), Snapshots: b.Store.Snapshots(), Archived: b.Archive.Serves(),
 		Voting: b.Permit.FreeToSign(), SitsOut: b.Permit.AwaitsFork(), Replaying: b.Progress.Replaying(), Slow: b.Peers.SaysSlow(b.Self), Swamped: b.Peers.Swamped(b.Self), Vouches: b.Lender.Vouches(b.Progress.Lendable()), Custody: b.Prove.Custody(),
 		Spreads: b.Spread.Owner.Spreads(), Cancelling: b.Spread.Owner.Cancelling(), VoidsMayWait: b.voidsMayWait(), VoidsSum: b.Spread.Owner.VoidsSum(),
-		Speed: b.Peers.Speed(), Turns: b.Height.Ceding.Word(b.Fork()), InTree: !b.Tree.InMesh(), Hidden: b.Hidden, Challenge: b.Tree.Challenge(),
+		Speed: b.Peers.Speed(), Turns: b.Height.Ceding.Word(b.Fork()), Failing: b.Progress.Failing(), InTree: !b.Tree.InMesh(), Hidden: b.Hidden, Challenge: b.Tree.Challenge(),
 	}
 	b.Net.Gatherer.Mark(s)
 	return s

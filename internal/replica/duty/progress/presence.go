@@ -45,7 +45,7 @@ func (m *Meter) ProposerPresence(key chain.Key) consensus.Presence {
 // Its status can't show that it has yet to read its own registration, but the anchor's log does.
 func (m *Meter) Live(key chain.Key) bool {
 	presence := m.Presence(key)
-	if presence == consensus.Gone || m.Anchor.Unstarted(key) {
+	if presence == consensus.Gone || m.Anchor.Unstarted(key) || m.isFailing(key) {
 		return false
 	}
 	if presence == consensus.Up {
@@ -53,4 +53,13 @@ func (m *Meter) Live(key chain.Key) bool {
 	}
 	status := &m.Net.Find(key).Status
 	return m.Height.Set.Has(key) && status.Voting && status.Fork == m.Fork() && status.Held+m.Chain.Tempo().In(liveWithin) >= m.QuorumHeld()
+}
+
+// isFailing takes a node's own word. Its batches would show that only after liveWithin, and an idle chain's never.
+func (m *Meter) isFailing(key chain.Key) bool {
+	if key == m.Self {
+		return m.Failing()
+	}
+	p := m.Net.Find(key)
+	return p != nil && p.Status.Failing
 }

@@ -33,6 +33,8 @@ type Config struct {
 
 	Height  *height.Current
 	Orphans *orphans.Orphans
+	// Failing is as in a status.
+	Failing func() bool
 }
 
 // A Meter also tells the table of peers when this node is too slow to take its turns.
