@@ -10,6 +10,6 @@ Played at the default pace, they also showed an offer that sat in the stalled li
 
 **Fix.** The age goes by the batches' dates too. In a large cancel, a proposer drops the offers of a peer whose last status is that old.
 
-**Left.** A status that goes through a collector can overtake an offer in the direct link. The cancel is then a race, as it was.
+**A second fix.** A status that went through a collector could overtake an offer in the direct link, and make it look prompt. So an offer now carries the height at which it was cut, as a run does, which costs about 10 bytes. Only an offer of an earlier build still goes by the status. `TestAnOfferThatAStatusHasOvertakenIsStillLate`
 
 **Test.** Most races of `cancel_after_cut_test.go` now run at both paces. `TestALargeCancelBeatsAStalledRun` failed in all four cases at the default one, and in two with only the first half of the fix.

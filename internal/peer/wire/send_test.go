@@ -33,7 +33,9 @@ var samples = map[string]*Message{
 	"standins":      About(full[*StandIns]()),
 	"posts":         About(Posts(full[[]byte]())),
 	"checked":       About(Checked(full[[]byte]())),
-	"offered":       About(Offered(full[[]byte]())),
+	"offered":       About(Offered{Payments: full[[]byte]()}),
+	"datedoffer":    About(Offered{[]byte{1}, 6}),
+	"failing":       News{Status: &Status{Failing: true}}.Alone(),
 	"pulled":        About(Pulled(full[[][]byte]())),
 	"lacks":         About(Lacks(full[[]RunName]())),
 	"archives":      About(withoutGap(full[[]ArchiveMark]())),
@@ -112,7 +114,7 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 }
 
 func withoutLaterWords(n News) News {
-	n.Status.Calls, n.Status.Speed = false, 0
+	n.Status.Calls, n.Status.Speed, n.Status.Failing = false, 0, false
 	return n
 }
 

@@ -64,8 +64,11 @@ type (
 		Payments []byte
 		Notice   bool
 	}
-	// Offered are payments for a coming proposer.
-	Offered []byte
+	// Offered are payments for a coming proposer. CutAt is as for a run, and an earlier build leaves it 0.
+	Offered struct {
+		Payments []byte
+		CutAt    chain.Height
+	}
 	// Pulled are runs that were asked for.
 	Pulled [][]byte
 	// Lacks are runs that did not come from their origins.
@@ -119,7 +122,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.StandIns != nil, m.StandIns)
 	all = addIf(all, len(m.Checked) > 0, Checked(m.Checked))
 	all = addIf(all, len(m.Handed) > 0, Handed{m.Handed, m.Notice})
-	all = addIf(all, len(m.Payments) > 0, Offered(m.Payments))
+	all = addIf(all, len(m.Payments) > 0, Offered{m.Payments, m.CutAt})
 	all = addIf(all, len(m.Pulled) > 0, Pulled(m.Pulled))
 	all = addIf(all, len(m.Lacks) > 0, Lacks(m.Lacks))
 	all = addIf(all, len(m.Archives) > 0, Archives(m.Archives))

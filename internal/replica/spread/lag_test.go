@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
@@ -68,7 +69,7 @@ func TestInABacklogOnePartHasTheCancelsAndNoneFallsBehindWhatItEnds(t *testing.T
 	payer, since := pay(1<<21, 0).From, r.Clock.Now().Seconds()
 	single, row, late := chain.Order{Payer: payer, ID: "a"}, chain.Order{Payer: payer, Series: "b", ID: "1"}, chain.Order{Payer: payer, ID: "c"}
 	offer := func(payments ...chain.Payment) {
-		if err := r.Tray.OnOffer(self, appendPayments(nil, payments)); err != nil {
+		if err := r.Tray.OnOffer(self, wire.Offered{Payments: appendPayments(nil, payments)}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -22,11 +22,13 @@ func (r *Runs) holdIfLate(fresh *run, cutAt chain.Height) {
 	}
 }
 
-// offersLate reports that a peer's offer may have sat in a stalled link, which delivers its old statuses too.
-// Such an offer is dropped, since each turn is offered all that still waits.
-func (t *traffic) offersLate(from chain.Key) bool {
-	p := t.Peers.Get(from)
-	return p != nil && p.HasStatus && t.isLate(p.Status.Height+1)
+// offersLate reports that a peer's offer may have sat in a stalled link. Such an offer is dropped, since each turn is offered
+// all that still waits. One with no height goes by its sender's status, though that may have come by a quicker way.
+func (t *traffic) offersLate(from chain.Key, cutAt chain.Height) bool {
+	if p := t.Peers.Get(from); cutAt == 0 && p != nil && p.HasStatus {
+		cutAt = p.Status.Height + 1
+	}
+	return cutAt != 0 && t.isLate(cutAt)
 }
 
 // isLate reports that what was sent at a height may have been cancelled on its way.

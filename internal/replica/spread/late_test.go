@@ -62,3 +62,20 @@ func TestALateRunIsProposedOnlyIfItsOwnerStillFollowsTheChain(t *testing.T) {
 	r.Say(owner, wire.Status{Height: 4})
 	expect(true, "with its owner in step")
 }
+
+// The sender's status is as new as the head, as if it had come through a collector while the offer sat in their link.
+func TestAnOfferThatAStatusHasOvertakenIsStillLate(t *testing.T) {
+	const sender = 2
+	for blocksSince, want := range []int{1, 1, 0} {
+		r := newEqualRig()
+		for range 3 {
+			r.commitEmpty()
+		}
+		r.Owner.OnCancelling(peerstest.Key(5))
+		r.Say(sender, wire.Status{Height: r.Present().Height - 1})
+		offer := wire.Offered{Payments: appendPayments(nil, []chain.Payment{pay(1, 0)}), CutAt: r.Present().Height - chain.Height(blocksSince)}
+		if err := r.Tray.OnOffer(peerstest.Key(sender), offer); err != nil || r.Tray.Len() != want {
+			t.Errorf("%d blocks after it was cut, the tray holds %d of it: %v", blocksSince, r.Tray.Len(), err)
+		}
+	}
+}

@@ -51,6 +51,7 @@ func (o *Offerer) Next(round Round) SendJob {
 		return nil
 	}
 	o.sending, o.sentAt = true, o.Clock.Now()
+	cutAt := o.Turns.Present().Height
 	rooms, spare := make([]int, len(turns)), make([]bool, len(turns))
 	for i, t := range turns {
 		rooms[i], spare[i] = o.roomIn(t)
@@ -76,7 +77,7 @@ func (o *Offerer) Next(round Round) SendJob {
 				own = append(own, ledger.NewLot(o.ChainID, payments, nil))
 			default:
 				for some := range chain.ListPieces(appendPayments(nil, payments), offeredAtOnce) {
-					out.ToEach = append(out.ToEach, Send{t.proposer, wire.About(wire.Offered(some))})
+					out.ToEach = append(out.ToEach, Send{t.proposer, wire.About(wire.Offered{Payments: some, CutAt: cutAt})})
 				}
 			}
 		}

@@ -42,6 +42,9 @@ func TestALargeOfferComesInShortMessages(t *testing.T) {
 		if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour)}); job != nil {
 			for _, send := range job()().ToEach {
 				counts = append(counts, len(send.Message.Payments)/chain.PaymentSize)
+				if send.Message.CutAt != r.Present().Height {
+					t.Errorf("an offer says that it was cut at height %d", send.Message.CutAt)
+				}
 			}
 		}
 	}

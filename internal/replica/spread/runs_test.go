@@ -19,7 +19,7 @@ func TestVoterDraftsWhatTheProposerDoesAndChecksEachSignatureOnce(t *testing.T) 
 		r.show(2, first)
 	}
 	leader.show(9, withheld)
-	if err := leader.Tray.OnOffer(peerstest.Key(7), appendPayments(nil, []chain.Payment{pay(20, 1), pay(20, 0), pay(21, 1)})); err != nil {
+	if err := leader.Tray.OnOffer(peerstest.Key(7), wire.Offered{Payments: appendPayments(nil, []chain.Payment{pay(20, 1), pay(20, 0), pay(21, 1)})}); err != nil {
 		t.Fatal(err)
 	}
 	voter.takePart(t, leader.lastPart())

@@ -151,11 +151,11 @@ func TestAGuestsOverdraftsLeaveRoomInAQuietBatch(t *testing.T) {
 				p.Amount = 1 << 50
 				junk = append(junk, p)
 			}
-			_ = r.Tray.OnOffer(peerstest.Key(99), appendPayments(nil, junk))
+			_ = r.Tray.OnOffer(peerstest.Key(99), wire.Offered{Payments: appendPayments(nil, junk)})
 			for job := r.Tray.NextCheck(); job != nil; job = r.Tray.NextCheck() {
 				job()()
 			}
-			_ = r.Tray.OnOffer(peerstest.Key(2), appendPayments(nil, []chain.Payment{pay(2, 0)}))
+			_ = r.Tray.OnOffer(peerstest.Key(2), wire.Offered{Payments: appendPayments(nil, []chain.Payment{pay(2, 0)})})
 			r.lastPart()
 			if spelled := r.follow(nil).Servings[0]; !slices.Contains(spelled.Payments, pay(2, 0)) {
 				t.Errorf("it spells out %d overdrafts, of which %d may enter, and not the honest payment", spelled.Len(), spelled.Ration.Overdrafts)

@@ -76,7 +76,7 @@ func TestNeitherAFailedRoundNorASecondCopyUsesUpTheRoomForVoids(t *testing.T) {
 func TestAProposerTakesNoOldOfferInALargeCancel(t *testing.T) {
 	r := newRigOf(proposer, maxBatch, equalStakes...)
 	for sender, age := range []time.Duration{3 * time.Second, 0} {
-		if err := r.Tray.OnOffer(self, appendPayments(nil, []chain.Payment{pay(sender, 0)})); err != nil {
+		if err := r.Tray.OnOffer(self, wire.Offered{Payments: appendPayments(nil, []chain.Payment{pay(sender, 0)})}); err != nil {
 			t.Fatal(err)
 		}
 		r.Wait(age)

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // checkAtOnce is enough offers for a check to be cheap, and few enough to leave to the last moment.
@@ -36,12 +37,12 @@ func newTray(cfg Config, forgers *forgers) *Tray {
 }
 
 // OnOffer takes a peer's payments, unchecked.
-func (t *Tray) OnOffer(from chain.Key, payments []byte) error {
-	if t.reach.traffic.offersLate(from) {
+func (t *Tray) OnOffer(from chain.Key, offer wire.Offered) error {
+	if t.reach.traffic.offersLate(from, offer.CutAt) {
 		return nil
 	}
 	t.dropOld()
-	return t.add(from, payments)
+	return t.add(from, offer.Payments)
 }
 
 // dropOld lets go of what came for a turn that never was. Its nodes have offered it to others since.

@@ -7,12 +7,13 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
 func (r *rig) offerFrom(t *testing.T, peer int, payments ...chain.Payment) {
 	t.Helper()
-	if err := r.Tray.OnOffer(peerstest.Key(peer), appendPayments(nil, payments)); err != nil {
+	if err := r.Tray.OnOffer(peerstest.Key(peer), wire.Offered{Payments: appendPayments(nil, payments)}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -54,7 +55,7 @@ func FuzzOffer(f *testing.F) {
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		r := newEqualRig()
-		err := r.Tray.OnOffer(peerstest.Key(2), raw)
+		err := r.Tray.OnOffer(peerstest.Key(2), wire.Offered{Payments: raw})
 		if len(raw)%chain.PaymentSize != 0 && (err == nil || r.Tray.Len() > 0) {
 			t.Fatalf("it took %d payments from %d bytes, with the error %v", r.Tray.Len(), len(raw), err)
 		}
