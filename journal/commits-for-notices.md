@@ -32,7 +32,7 @@ The review had reasoned the first three rows. The next two came up while writing
 - **A node tells of no more commits once a roll call has asked it.** Otherwise each hand-back is overtaken by the chain, for up to 128 blocks.
 - **A node tells only of commits whose batches it has.** Provers have that rule, so that lost data ends in a renewal. Without it a restart of the anchor would make such a block final.
 - **The notice is still signed, and shown after 400 ms.** So validators that lack the commit, or run an earlier release, cost time and nothing else.
-- **An epoch's entry that an earlier group may have committed gives way to a commit, if it would make a registration due.** A reset does so for a notice. Such an entry may be a deposed leader's, and the block final.
+- **An epoch's entry that an earlier group may have committed gives way to a commit, if it would make a registration due and [has already ended](bugs/restart-unsays-an-epoch.md).** A reset does so for a notice. Such an entry may be a deposed leader's, and the block final.
 - **The signer ranks commits by fork and then by height.** By height alone, a reset that discards thousands of blocks would bar a standby from roll calls for as long.
 
 A node whose copy of the anchor's log is damaged can't open its chain before the roll call ends. It answers with no commit, as it does with no lost entry, and counts among the faulty third.

@@ -69,11 +69,12 @@ func (d *drafter) Draft(now chain.Time, entries ...anchor.Entry) *Change {
 // Redraft returns a change that an earlier group may have committed, so that its entries come out byte for byte
 // the same. It returns nil if they no longer follow the log, or would roll back or bar a block that may be final.
 func (a *Authority) Redraft(now chain.Time, old *Change) *Change {
-	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.OpensFork() && !a.MayFork()) || a.Proofs.makesCommitLate(old) {
+	announced, fits := a.Proofs.announcedAfter(old)
+	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.OpensFork() && !a.MayFork()) || !fits {
 		return nil
 	}
 	c := a.Draft(now, old.Entries...)
-	c.Time = old.Time
+	c.Time, c.Announced = old.Time, announced
 	return c
 }
 

@@ -40,8 +40,12 @@ func (ps *Proofs) HasUnnoticed() bool {
 	return ps.agreed.Announced != nil && ps.agreed.Announced.Unnoticed
 }
 
-// makesCommitLate reports that a change would begin an epoch at whose end a registration is due, which that block lacks.
-func (ps *Proofs) makesCommitLate(c *Change) bool {
-	return ps.HasUnnoticed() && ps.log.Registrations() > ps.log.Required() &&
-		slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Epoch != nil })
+// announcedAfter returns the notice that stands after a change of an earlier group's, or false if the two can't both stand.
+// An epoch makes a registration due which an inherited commit lacks. But one that came back before that epoch's end was in time.
+func (ps *Proofs) announcedAfter(c *Change) (_ *Announcement, fits bool) {
+	n, i := ps.agreed.Announced, slices.IndexFunc(c.Entries, func(e anchor.Entry) bool { return e.Epoch != nil })
+	if i < 0 || !ps.HasUnnoticed() || ps.log.Registrations() == ps.log.Required() {
+		return n, true
+	}
+	return &Announcement{Block: n.Block, Time: n.Time, Inherited: true}, n.Time < c.Entries[i].Epoch.Ends
 }

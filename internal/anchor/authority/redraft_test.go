@@ -15,15 +15,17 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// A member of the last group has served the epoch's entry. In the roll call a validator hands back a commit that lacks a registration.
-func TestOpenARestartedGroupUnsaysAPublishedEpoch(t *testing.T) {
+// redraftAfter plays a restart. A member of the last group has served an epoch's entry, and after an outage a validator
+// hands back a commit that lacks a registration. It returns the anchor, and that epoch as it would be signed again.
+func redraftAfter(t *testing.T, outage time.Duration) (*authority.Authority, *authority.Change) {
 	c := anchortest.New(4, 5, time.Minute)
 	a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, disk.NewMemory()))
 	a.StartOn(release.Newest())
 	must.Get(a.Direct().Tick(1))
 	must.Get(a.Direct().Register(2, c.Registration(4, 100, 0)))
-	log, now := a.Log(), a.Log().Epoch().Ends
-	published, _ := a.DraftEpoch(now)
+	log := a.Log()
+	published, _ := a.DraftEpoch(log.Epoch().Ends)
+	now := log.Epoch().Ends.Add(outage)
 	if published == nil || a.Redraft(now, published) == nil {
 		t.Fatal("with no commit it should sign the epoch again")
 	}
@@ -31,9 +33,26 @@ func TestOpenARestartedGroupUnsaysAPublishedEpoch(t *testing.T) {
 	if must.Pass(t, a.Apply(must.Get(a.Proofs.DraftCommit(now, &commit, log.Checkpoint())))); !a.Proofs.HasUnnoticed() {
 		t.Fatal("it did not take the commit back")
 	}
+	return a, a.Redraft(now, published)
+}
+
+func TestARestartWithinAnEpochKeepsItsEntryAndACommit(t *testing.T) {
+	a, again := redraftAfter(t, time.Minute-time.Millisecond)
+	if again == nil {
+		t.Fatal("it gave the epoch up, so another entry will have its index")
+	}
+	if must.Pass(t, a.Apply(again)); a.Proofs.Pending() == nil || a.MayFork() {
+		t.Error("it gave up a block that may be final")
+	}
+}
+
+func TestOpenARestartedGroupUnsaysAPublishedEpoch(t *testing.T) {
+	a, again := redraftAfter(t, time.Minute)
 	var wrong error
-	if a.Redraft(now, published) == nil {
+	if again == nil {
 		wrong = errors.New("it gave the epoch up, so another entry will have its index")
+	} else if must.Pass(t, a.Apply(again)); a.Proofs.Pending() != nil {
+		t.Fatal("a block that may have missed the deadline will be final")
 	}
 	openbug.Expect(t, wrong)
 }
