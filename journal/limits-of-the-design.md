@@ -17,9 +17,12 @@ In each but the last, two runs look the same to those who must decide, and need 
 - **Until the anchor's key is replaced, its thief can add entries during a roll call,** through any way by which nodes reach the anchor. They look just like entries that a restore lost, from a node whose key the backup does not know. Until the hand-over, keep a majority running. `TestOpenAThiefOfTheKeyAddsEntriesInARollCall`
 - **An old backup brings a revoked API key back, if the anchor never logged that revocation.** The server may have been lost before it reached the anchor. Or strangers may have used up the room that followers share, since a follower's key is free, and every summary must hold every revocation. The server warns while that lasts. `TestOpenStrangersCanUseUpTheRoomForFollowersRevokedAPIKeys`
 - **An anchor that loses most of its disks must trust the validators that it can reach.** A single anchor has only one, so [run a group](../docs/anchor.md#a-group-of-members), which is safe from both of these cases while most of its disks survive. Either can also lose confirmed movements of [the escrow](../docs/escrow.md), and so forget a deposit or pay a claim again.
-  - A reset may have seated a set that neither the backup nor any node in reach has heard of, and every member's machine may have been lost or rolled back whole too. If the old set answers the roll call, that looks like a mere outage, and the anchor signs on without the new set's final blocks. A validator that has lost its signing record can then sign for the lower fork, against promise 1. `TestOpenARestoredAnchorGoesByASetThatAResetReplaced`
+  - A reset may have seated a set that neither the backup nor any node in reach has heard of, and every member's machine may have been lost or rolled back whole too. If the old set answers the roll call, [nearly in full](telling-a-restore-from-a-restart.md), that looks like a mere outage, and the anchor signs on without the new set's final blocks. A validator that has lost its signing record can then sign for the lower fork, against promise 1. `TestOpenARestoredAnchorGoesByASetThatAResetReplaced`
   - If the anchor once signed a second history, a quorum of a set which that history seated looks like the true validators. The restore takes its entries if it is heard 15 s before them. `TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore`
 - **A roll call after a registration's deadline needs the operator, if the coming set has no quorum up.** A single anchor holds one at each start, and a group only after most of its members have stopped together. Either looks like a restore which lost that set's final blocks, so the anchor signs nothing until the set comes or you start it with `--alone`. `TestOpenARestartedAnchorWaitsForAnAbsentSet`, `TestOpenARestartedGroupWaitsForAnAbsentSet`
+- **A follower goes on with a set that a reset has replaced,** if neither it nor any of its upstreams reads the anchor, and no node that has can tell it. In one run the anchor is down and the set commits on, which followers must go on serving. In the other the anchor has taken a registration and reset the chain. The follower gets the very same messages in both. It calls nothing final in either, and could be right in both only by refusing every client in any outage of the anchor that outlasts a rescue's 20 s. `TestOpenAFollowerWithNoAnchorGoesOnWithAReplacedSet`
+- **An old summary holds an approved fee back while its entry is missing.** `babb51e` left that entry's date out of its summaries. Two logs that differ only in that date give the same summary, and in one the fee must begin, while in the other it [has been overruled](bugs/old-summary-revives-overruled-fee.md). So no rule is right for both until the entry is back, and charging less is the smaller harm. `TestOpenAnOldSummaryHoldsBackAFeeWhileItsEntryIsMissing`
+- **A key whose only record goes back with a machine's memory can sign twice.** A process that is put back to a moment has the state of one that was paused then, and must vote when it wakes, or no pause would end by itself. A clock or a broken link may show the gap, but only after a message that was already waiting has drawn the second vote. The same holds for a signer, if the copy that could expose it is on a node that went back too, or that its standby has replaced. Only a record on one more machine helps, which is what a signer is. A standby that always doubted its signer's record would be safe, but each takeover that the quorum needs would then cost a reset. That was not built. `TestOpenASnapshotWithItsMemoryCommitsASecondBlock`
 - **A batch can be final and gone, if every node that holds it loses its disk.** Those disks can fail just after their last message, and the anchor keeps only hashes. No later batch then becomes final. `TestOpenABatchThatAllItsHoldersLoseIsAnchored`
 - **A debt that is given two names is paid twice,** such as a wage that is paid by hand and is also a payroll's row. The chain keeps only hashes of names, so this looks just like two equal debts. Pay a debt under one ID everywhere. `TestOpenADebtWithTwoNamesPaysTwice`
 - **A dishonest node that you list under two URLs counts as two witnesses.** It can give two names, or none as release `babb51e` does, and then looks just like two nodes that agree. A signed name would not help, since anyone can make a follower's key. List nodes of different operators. `TestOpenANodeThatGivesNoNameOrTwoIsTwoWitnesses`

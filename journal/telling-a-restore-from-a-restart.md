@@ -42,6 +42,7 @@ The second and third rows wait for protocol 9, since a member of the last releas
 
 - **A founder replays the commands of its old Raft log,** whose stage says that the group signs. A restored copy would have noted a reach at its first start, and trusted it at its second. So nothing is noted between `Restore` and `Seat`.
 - **A sound member that joins a group of old copies told of no reset,** since its own disk had it, but its reach would have counted. It now tells of its notes until the group signs.
+- **The reach is written again and again, and the other notes once.** A cache that was cleared under a running member would have got back only the reach, and passed for whole. So a reach names the notes that it needs.
 - **A change that the last group may have committed is not in the log until the roll call ends.** A member that had applied it would have barred `--alone` for good, so such changes count as held.
 - **The suspended count.** With half the stake suspended, a third of liars are witnesses by themselves, and the suspended are the new quorum. So their answers are now heard, and needed.
 
@@ -57,3 +58,5 @@ A restore on new machines needs `--alone` if over a thirtieth of the stake is aw
 | A new machine has the newest backup, and all nodes are gone. Or it has an older one. | `--alone` must work for the first, or the escrow is never paid out. For the second it closes at an old block. |
 | Every validator is lost. Or all have gone on with a restored copy, and an old member still runs. | It must close the first chain. It can no longer rescue the second, since all but a thirtieth of the stake has answered the later roll call. |
 | The anchor is lost while the founders are cut off. Or before that a joiner registers and a reset seats it, which no founder reads. | All founders answer in both. Only an operator at every restore could tell them apart, and he would have to ask the same nodes. |
+| The true validators have all been replaced since the backup, and the new ones answer. Or they are slow, and a set that a second history seated answers. | The first must end, or an old backup would restore nothing. The notes can't choose, since the machines that signed the second history are the ones on which it is undone. |
+| A thief of the anchor's key shows a joiner and a reset that he has forged. Or a true joiner shows them, to machines that were put back with their notes. | The entries must be taken in the second, where they may be the only trace of final blocks. Trusting a note in memory that the log is whole [has lost blocks before](bugs/wiped-quorum-proves-old-log-whole.md), when the anchor went back to a machine that it had left. Taking entries only from a third of the stake would lose a final block that one honest validator of the roll call holds. |

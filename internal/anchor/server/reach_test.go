@@ -10,7 +10,9 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/attendance"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -67,9 +69,17 @@ func (r *restart) wantWaitingFor(words string) {
 
 // Six of ten are lost, and the rest rescue the chain. After the restore the six are back, and one of the rest denies the rescue.
 func TestOneLiarHidesNoRescueFromARestoredAnchor(t *testing.T) {
-	for name, machine := range map[string]func(early, late host) host{
-		"a new machine":             func(_, late host) host { return newHost().withHomeOf(late) },
-		"a snapshot with its notes": func(early, _ host) host { return early },
+	for name, machine := range map[string]func(early, late, now host) host{
+		"a new machine":             func(_, late, _ host) host { return newHost().withHomeOf(late) },
+		"a snapshot with its notes": func(early, _, _ host) host { return early },
+		"a cache that was cleared of the reset's note": func(_, late, now host) host {
+			for _, name := range must.Get(now.lasting.List()) {
+				if !strings.HasSuffix(name, service.ReachNote) {
+					must.Do(now.lasting.Remove(name))
+				}
+			}
+			return now.withHomeOf(late)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -84,7 +94,7 @@ func TestOneLiarHidesNoRescueFromARestoredAnchor(t *testing.T) {
 				r.wantCheckpoint(block)
 
 				liar := &validator{number: witnesses[0].number, log: lost[0].log}
-				restored := machine(early, late)
+				restored := machine(early, late, h.snapshot())
 				for range 2 { // a restart of the restored copy makes it no surer
 					r.bootOn(restored)
 					r.keepPolling(time.Minute, append(slices.Clone(lost), liar)...)

@@ -175,7 +175,7 @@ func (s *server) keepTime(ctx context.Context) {
 // keepReach writes the member's reach where a reboot leaves it, until ctx ends. No change of the log waits for that.
 func (s *server) keepReach(ctx context.Context) {
 	memory, warn := s.cfg.memory(), rate.Sometimes{Interval: time.Hour}
-	var kept uint64
+	var kept service.Reach
 	keep := func() {
 		if reach := s.latest.Load().Reach(); reach != kept {
 			kept = reach

@@ -27,8 +27,8 @@ type notes struct {
 	remembered     *anchor.KeptReset
 	rememberedFork chain.Hash
 	closing        keptClosing
-	// reach is 0 if this machine has never seen the log in a group that signs. keptReach is the last that went to the Quick folder.
-	reach, keptReach uint64
+	// reach is zero if this machine has never seen the log in a group that signs. keptReach is the last that went to the Quick folder.
+	reach, keptReach Reach
 	reachFails       bool
 }
 
@@ -73,7 +73,9 @@ func writeNote(dirs []disk.Dir, name string, note any) (err error) {
 func (n *notes) update() {
 	n.rememberReset()
 	n.rememberClosing()
-	n.extendReach()
+	if n.isSigning() {
+		n.reach = n.reachAt(n.authority.Agreed().Log.Len)
+	}
 }
 
 // told is what the leader must hear of. Until the group signs, its log may lack what this member's has.

@@ -10,9 +10,6 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 )
 
-// A member's reach is the length at which its machine last saw the log. It is what tells a restart from a restore:
-// a machine that has none can't say that no reset or closing came after its disk.
-
 const (
 	// ReachNote follows the name of a member's Memory.
 	ReachNote = ".entries"
@@ -24,23 +21,35 @@ const (
 	ReachWarning = "could not note the log's length outside the home, so the next roll call may wait for every validator"
 )
 
+// A Reach is how far a member's machine last saw the log go, in a group that signs. It is what tells a restart from a restore:
+// a machine that has none can't say that no reset or closing came after its disk.
+type Reach struct {
+	Entries uint64 `json:"entries"`
+	// Reset is the index of the one that was noted by then, and Closed says that a closing was. The reach is void without those notes.
+	Reset  uint64 `json:"reset,omitempty"`
+	Closed bool   `json:"closed,omitempty"`
+}
+
 // KeepReach writes a View's reach to every folder but the Quick one. It may run on another goroutine.
-func (m Memory) KeepReach(reach uint64) error {
+func (m Memory) KeepReach(reach Reach) error {
 	lasting := slices.DeleteFunc(slices.Clone(m.Dirs), func(dir disk.Dir) bool { return dir == m.Quick })
 	return writeNote(lasting, m.Name+ReachNote, reach)
 }
 
+// recallReach must follow the other notes.
 func (n *notes) recallReach() {
-	if reach := recall[uint64](n, n.cfg.Memory.Name+ReachNote, "the log's length"); reach != nil {
+	reach, held := recall[Reach](n, n.cfg.Memory.Name+ReachNote, "the log's length"), n.reachAt(0)
+	if reach != nil && held.Reset >= reach.Reset && (held.Closed || !reach.Closed) {
 		n.reach = *reach
 	}
 }
 
-// extendReach must follow the other notes, since a reach says that those are whole.
-func (n *notes) extendReach() {
-	if n.isSigning() {
-		n.reach = n.authority.Agreed().Log.Len
+func (n *notes) reachAt(entries uint64) Reach {
+	reach := Reach{Entries: entries, Closed: n.closing.entry != nil}
+	if n.remembered != nil {
+		reach.Reset = n.remembered.Opening.Index
 	}
+	return reach
 }
 
 // keepReach is left to the next Tick, so that no reader of the log waits for it.
@@ -58,7 +67,7 @@ func (n *notes) keepReach() {
 
 // longestReach is that of any member in touch.
 func (c *call) longestReach() uint64 {
-	reach := c.notes.reach
+	reach := c.notes.reach.Entries
 	for _, m := range c.members() {
 		reach = max(reach, m.Reach)
 	}

@@ -48,7 +48,7 @@ type standing struct {
 	wantsLead       bool
 	lostReset       *anchor.KeptReset
 	lostClosing     *anchor.Entry
-	reach           uint64
+	reach           Reach
 	calendar        calendar
 	moves           *remote.Moves
 }
@@ -100,12 +100,12 @@ func (v *View) Now() time.Time { return v.calendar.date() }
 func (v *View) Condition() group.Condition {
 	return group.Condition{
 		Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead,
-		LostReset: v.lostReset, LostClosing: v.lostClosing, Reach: v.reach,
+		LostReset: v.lostReset, LostClosing: v.lostClosing, Reach: v.reach.Entries,
 	}
 }
 
-// Reach returns the length at which this machine last saw the log in a group that signs, or 0.
-func (v *View) Reach() uint64 { return v.reach }
+// Reach returns this machine's, or the zero value.
+func (v *View) Reach() Reach { return v.reach }
 
 // ClockLead returns how far the machine's clock has been set ahead of that.
 func (v *View) ClockLead() time.Duration { return v.calendar.lead() }
