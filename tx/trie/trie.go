@@ -4,6 +4,7 @@ package trie
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"sort"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/warm"
 )
 
 const (
@@ -24,13 +27,22 @@ const (
 	maxRecord = KeySize + 2 + MaxValue
 	// leafBytes is the most that several records take in one leaf. Smaller leaves would spend more on nodes than on records.
 	leafBytes = 1024
+	// leastBeside edits repay waking a core.
+	leastBeside = 1024
 )
 
 // A Key names a record. Records are sorted by their keys' bytes.
 type Key [KeySize]byte
 
 // Compare orders keys.
-func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
+func (k Key) Compare(other Key) int { return k.compare(&other) }
+
+func (k *Key) compare(other *Key) int {
+	if start, others := binary.BigEndian.Uint64(k[:]), binary.BigEndian.Uint64(other[:]); start != others {
+		return cmp.Compare(start, others)
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(k[KeySize-8:]), binary.BigEndian.Uint64(other[KeySize-8:]))
+}
 
 func (k *Key) bit(i int) int { return int(k[i/8] >> (7 - i%8) & 1) }
 
@@ -65,12 +77,12 @@ func forkSum(bit int, left, right Sum) Sum {
 
 // A Trie is a leaf with records, or a fork at the first bit in which its keys differ. The nil Trie is empty.
 type Trie struct {
-	sum   Sum
-	first Key
-	bit   uint8
 	sides [2]*Trie
 	// records are a leaf's, in the form of Append.
 	records []byte
+	first   Key
+	bit     uint8
+	sum     Sum
 }
 
 // Sum returns that of all its records.
@@ -111,6 +123,17 @@ func (r *Record) append(buf []byte) []byte {
 	return append(binary.AppendUvarint(append(buf, r.Key[:]...), uint64(len(r.Value))), r.Value...)
 }
 
+func (r *Record) size() int { return KeySize + (bits.Len(uint(len(r.Value))|1)+6)/7 + len(r.Value) }
+
+// firstOf returns where the value of a leaf's first record lies. Unlike cut it checks nothing.
+func firstOf(records []byte) (start, end int) {
+	length := int(records[KeySize])
+	if length < 0x80 {
+		return KeySize + 1, KeySize + 1 + length
+	}
+	return KeySize + 2, KeySize + 2 + length - 0x80 + int(records[KeySize+1])<<7
+}
+
 // cut returns the first record, whose value is nil unless it is whole and has only one spelling.
 func cut(records []byte) (r Record, rest []byte) {
 	if len(records) <= KeySize {
@@ -130,13 +153,16 @@ func build(records []Record) *Trie {
 	if len(records) == 0 {
 		return nil
 	}
-	var room [leafBytes + maxRecord]byte
-	leaf := room[:0]
-	for i := 0; i < len(records) && len(leaf) <= leafBytes; i++ {
-		leaf = records[i].append(leaf)
+	size := 0
+	for i := 0; i < len(records) && size <= leafBytes; i++ {
+		size += records[i].size()
 	}
-	if len(leaf) <= leafBytes || len(records) == 1 {
-		return newLeaf(bytes.Clone(leaf))
+	if size <= leafBytes || len(records) == 1 {
+		leaf := make([]byte, 0, size)
+		for i := range records {
+			leaf = records[i].append(leaf)
+		}
+		return newLeaf(leaf)
 	}
 	bit := records[0].Key.common(&records[len(records)-1].Key)
 	sides := split(records, bit)
@@ -155,7 +181,7 @@ func (t *Trie) With(edits []Record) *Trie {
 		return t
 	}
 	if !t.isFork() {
-		return build(t.merged(edits))
+		return t.leafWith(edits)
 	}
 	bit, sides := min(t.first.common(&edits[0].Key), t.first.common(&edits[len(edits)-1].Key)), [2]*Trie{}
 	if bit < int(t.bit) {
@@ -164,20 +190,47 @@ func (t *Trie) With(edits []Record) *Trie {
 		bit, sides = int(t.bit), t.sides
 	}
 	each := split(edits, bit)
-	return join(bit, sides[0].With(each[0]), sides[1].With(each[1]))
+	if min(len(each[0]), len(each[1])) < leastBeside {
+		return join(bit, sides[0].With(each[0]), sides[1].With(each[1]))
+	}
+	return joinBeside(bit, sides, each)
 }
 
-func (t *Trie) merged(edits []Record) []Record {
-	records := make([]Record, 0, len(edits)+int(t.Sum().Bytes)/32)
-	for r := range t.Under(nil) {
-		for ; len(edits) > 0 && edits[0].Key.Compare(r.Key) < 0; edits = edits[1:] {
-			records = append(records, edits[0])
+func joinBeside(bit int, sides [2]*Trie, edits [2][]Record) *Trie {
+	cores.Beside(true, func() { sides[0] = sides[0].With(edits[0]) }, func() { sides[1] = sides[1].With(edits[1]) })
+	return join(bit, sides[0], sides[1])
+}
+
+// leafWith is With for a leaf, or for the empty trie.
+func (t *Trie) leafWith(edits []Record) *Trie {
+	var room [48]Record
+	var old []byte
+	if t != nil {
+		old = t.records
+	}
+	records := room[:0]
+	for len(old) > 0 || len(edits) > 0 {
+		order := -1
+		if len(old) == 0 {
+			order = 1
+		} else if len(edits) > 0 {
+			order = (*Key)(old).compare(&edits[0].Key)
 		}
-		if len(edits) == 0 || edits[0].Key != r.Key {
-			records = append(records, r)
+		if order <= 0 {
+			start, end := firstOf(old)
+			if order < 0 {
+				records = append(records, Record{Key(old), old[start:end]})
+			}
+			old = old[end:]
+		}
+		if order >= 0 {
+			if len(edits[0].Value) > 0 {
+				records = append(records, edits[0])
+			}
+			edits = edits[1:]
 		}
 	}
-	return slices.DeleteFunc(append(records, edits...), func(r Record) bool { return len(r.Value) == 0 })
+	return build(records)
 }
 
 // Get returns a key's value, or nil. The caller must not change it.
@@ -188,12 +241,41 @@ func (t *Trie) Get(key Key) []byte {
 	if t == nil {
 		return nil
 	}
-	for r, rest := cut(t.records); r.Value != nil; r, rest = cut(rest) {
-		if r.Key == key {
-			return r.Value
+	for records := t.records; len(records) > 0; {
+		start, end := firstOf(records)
+		switch (*Key)(records).compare(&key) {
+		case 0:
+			return records[start:end:end]
+		case 1:
+			return nil
 		}
+		records = records[end:]
 	}
 	return nil
+}
+
+// Warm brings what Get needs for some keys into the processor's cache. It takes them down together, so that their misses overlap.
+func (t *Trie) Warm(keys []Key) {
+	var room [64]*Trie
+	for some := range slices.Chunk(keys, len(room)) {
+		at := room[:len(some)]
+		for i := range at {
+			at[i] = t
+		}
+		for deeper := t != nil; deeper; {
+			deeper = false
+			for i, part := range at {
+				if part.isFork() {
+					at[i], deeper = part.sides[some[i].bit(int(part.bit))], true
+				}
+			}
+		}
+		for _, leaf := range at {
+			for from := 0; leaf != nil && from < min(len(leaf.records), leafBytes); from += 64 {
+				warm.Value(&leaf.records[from])
+			}
+		}
+	}
 }
 
 // Under yields the records whose keys begin with a prefix, in order.

@@ -149,22 +149,43 @@ func FuzzDecode(f *testing.F) {
 // BenchmarkAdd adds lasting records, a thousand at a time, to a trie of a million.
 func BenchmarkAdd(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 0))
-	some := func(n int) []Record {
-		records := map[Key][]byte{}
-		for range n {
-			key := Key{3: byte(r.IntN(100))}
-			binary.BigEndian.PutUint64(key[7:], r.Uint64())
-			records[key] = make([]byte, 17)
-		}
-		return sorted(records)
-	}
 	heap := func() (stats runtime.MemStats) { runtime.GC(); runtime.ReadMemStats(&stats); return stats }
 	before := heap().HeapAlloc
-	trie, edits := build(some(1e6)), some(1000)
+	trie, edits := build(someOrders(r, 1e6)), someOrders(r, 1000)
 	used := heap().HeapAlloc - before
 	for b.Loop() {
 		trie.With(edits)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(1000*b.N), "ns/record")
 	b.ReportMetric(float64(used)/1e6, "held-B/record")
+}
+
+// BenchmarkGet looks for records that a trie of a million lacks, as each new lasting order does.
+func BenchmarkGet(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 0))
+	trie, keys := build(someOrders(r, 1e6)), make([]Key, 64)
+	for b.Loop() {
+		for i := range keys {
+			keys[i] = orderKey(r)
+		}
+		trie.Warm(keys)
+		for _, key := range keys {
+			trie.Get(key)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(len(keys)*b.N), "ns/record")
+}
+
+func orderKey(r *rand.Rand) Key {
+	key := Key{3: byte(r.IntN(100))}
+	binary.BigEndian.PutUint64(key[7:], r.Uint64())
+	return key
+}
+
+func someOrders(r *rand.Rand, n int) []Record {
+	records := map[Key][]byte{}
+	for range n {
+		records[orderKey(r)] = make([]byte, 17)
+	}
+	return sorted(records)
 }

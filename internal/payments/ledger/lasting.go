@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -12,6 +11,9 @@ import (
 
 // editBytes is about what an edit makes the trie copy.
 const editBytes = 2048
+
+// A trie of under cachedTrie bytes stays in a core's cache.
+const cachedTrie = 1 << 18
 
 // lastingRecords are those of a state, and the edits of the batch that is being executed on it.
 type lastingRecords struct {
@@ -26,6 +28,20 @@ func (l *lastingRecords) get(key trie.Key) []byte {
 		return value
 	}
 	return l.trie.Get(key)
+}
+
+// warmOrders readies the records of the orders of up to half a window of payments. payer gives the index of each one's.
+func warmOrders(records *trie.Trie, n int, payer func(i int) (*chain.Payment, int)) {
+	if records.Sum().Bytes < cachedTrie {
+		return
+	}
+	keys := make([]trie.Key, 0, window/2)
+	for i := range n {
+		if p, index := payer(i); p.Attached != nil && index != absent && !tx.Of(p).Envelope().Made {
+			keys = append(keys, tx.RecordKey(uint32(index), tx.KindOrder, p.OrderKey()))
+		}
+	}
+	records.Warm(keys)
 }
 
 func (l *lastingRecords) set(r trie.Record) {
@@ -52,9 +68,10 @@ func (l *lastingRecords) end() *trieChange {
 		return nil
 	}
 	edits := make([]trie.Record, 0, len(l.edits))
-	for _, key := range slices.SortedFunc(maps.Keys(l.edits), trie.Key.Compare) {
-		edits = append(edits, trie.Record{Key: key, Value: l.edits[key]})
+	for key, value := range l.edits {
+		edits = append(edits, trie.Record{Key: key, Value: value})
 	}
+	slices.SortFunc(edits, func(a, b trie.Record) int { return a.Key.Compare(b.Key) })
 	return &trieChange{l.trie, l.trie.With(edits), l.seq, len(edits)}
 }
 

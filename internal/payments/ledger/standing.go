@@ -211,6 +211,7 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 	orders := recentOrders{table: s.orders}
 	s.accounts.gather(indexes[:len(payments)], accounts)
 	orders.lookUp(accounts[:len(payments)], func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
+	warmOrders(s.lasting, len(payments), func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
 	var onlooker *Execution
 	for i, p := range payments {
 		into[i] = NoSender
