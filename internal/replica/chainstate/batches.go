@@ -96,6 +96,7 @@ func (s *State) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, Linkage
 func (s *State) Note(header chain.BatchHeader) {
 	if id := header.ID(); !s.batches[id].Known() {
 		s.batches[id] = Batch{Header: header, Stage: Missing}
+		s.noted.Add(header.Seq/notedTogether, id)
 		s.coverAncestors()
 	}
 }

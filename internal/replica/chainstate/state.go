@@ -10,9 +10,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/calendar"
 	"harbor.example/kestrel/internal/base/reclog"
 )
 
@@ -43,12 +45,19 @@ type Reader interface {
 	Tempo() Tempo
 }
 
+const notedTogether = 256
+
 // A State is the picture.
 type State struct {
 	blocks                         map[chain.Height]Block
 	head, published, final, oldest chain.Header
 	headCert                       *chain.Certificate
 	batches                        map[chain.Hash]Batch
+	// These spare Prune a visit to all that is kept. lowest is at or below every block's height, and segments counts
+	// the blocks in each file of the log. noted has every batch, under its Seq divided by notedTogether.
+	lowest   chain.Height
+	segments map[uint32]int
+	noted    calendar.Calendar[uint64, chain.Hash]
 	// bodies are those of the Checked batches.
 	bodies map[chain.Hash]*chain.Batch
 	// ahead are the batches at that stage, by rising Seq.
@@ -65,7 +74,7 @@ type State struct {
 
 // New returns a State that knows nothing.
 func New() *State {
-	return &State{blocks: map[chain.Height]Block{}, batches: map[chain.Hash]Batch{}, bodies: map[chain.Hash]*chain.Batch{}}
+	return &State{blocks: map[chain.Height]Block{}, segments: map[uint32]int{}, batches: map[chain.Hash]Batch{}, bodies: map[chain.Hash]*chain.Batch{}}
 }
 
 // LackOpening says that the node has no opening balances.
@@ -116,7 +125,26 @@ func (s *State) Contradicts(anchored chain.Header) error {
 }
 
 // Keep adds a block to the chain.
-func (s *State) Keep(b Block) { s.blocks[b.Header.Height] = b }
+func (s *State) Keep(b Block) {
+	s.leaveSegment(s.blocks[b.Header.Height])
+	s.blocks[b.Header.Height], s.lowest = b, min(s.lowest, b.Header.Height)
+	if b.Ref.Segment > 0 {
+		s.segments[b.Ref.Segment]++
+	}
+}
+
+func (s *State) leaveSegment(b Block) {
+	if segment := b.Ref.Segment; s.segments[segment] > 1 {
+		s.segments[segment]--
+	} else {
+		delete(s.segments, segment)
+	}
+}
+
+func (s *State) forget(height chain.Height) {
+	s.leaveSegment(s.blocks[height])
+	delete(s.blocks, height)
+}
 
 // Saved says where a kept block's record is, unless a reset has discarded the block meanwhile.
 func (s *State) Saved(header chain.Header, ref reclog.Ref) {
@@ -134,7 +162,11 @@ func (s *State) JumpTo(block chain.Header) { s.head, s.headCert = block, nil }
 
 // Discard forgets the blocks that match.
 func (s *State) Discard(match func(chain.Header) bool) {
-	maps.DeleteFunc(s.blocks, func(_ chain.Height, b Block) bool { return match(b.Header) })
+	for height, b := range s.blocks {
+		if match(b.Header) {
+			s.forget(height)
+		}
+	}
 }
 
 // PublishNext moves the published block on by one, if the next and its batches are on disk, and
@@ -193,17 +225,23 @@ func (s *State) Rebase(base chain.Header) {
 // segment of the block log that is still needed, or 0 if no kept block has a record.
 func (s *State) Prune(through chain.Header, spared map[chain.Hash]bool) (firstSegment uint32) {
 	s.oldest = through
-	s.Discard(func(h chain.Header) bool { return h.Height < through.Height })
-	for id, b := range s.batches {
-		if b.Header.Seq < through.Tip.Seq && !spared[id] {
+	if through.Height > s.lowest+chain.Height(len(s.blocks)) { // as after a snapshot
+		s.Discard(func(h chain.Header) bool { return h.Height < through.Height })
+		s.lowest = through.Height
+	}
+	for ; s.lowest < through.Height; s.lowest++ {
+		s.forget(s.lowest)
+	}
+	for _, id := range s.noted.Take(through.Tip.Seq/notedTogether, math.MaxInt) {
+		if seq := s.batches[id].Header.Seq; seq >= through.Tip.Seq || spared[id] {
+			s.noted.Add(seq/notedTogether, id)
+		} else {
 			delete(s.batches, id)
 			delete(s.bodies, id)
 		}
 	}
-	for _, b := range s.blocks {
-		if segment := b.Ref.Segment; segment > 0 && (firstSegment == 0 || segment < firstSegment) {
-			firstSegment = segment
-		}
+	if len(s.segments) == 0 {
+		return 0
 	}
-	return firstSegment
+	return slices.Min(slices.Collect(maps.Keys(s.segments)))
 }

@@ -1,6 +1,7 @@
 package chainstate_test
 
 import (
+	"fmt"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -114,5 +115,54 @@ func TestPruneKeepsTheBlockThatHistoryStartsAfter(t *testing.T) {
 	_, older := s.Block(1)
 	if segment != 6 || older || s.Batch(c.Batches[1].ID()).Known() || !s.Batch(c.Batches[2].ID()).Known() {
 		t.Errorf("first segment %d, older block kept %t", segment, older)
+	}
+}
+
+// BenchmarkPrune forgets a thousand blocks of those that a node keeps. The deciding loop waits for that.
+func BenchmarkPrune(b *testing.B) {
+	for _, kept := range []int{50_000, 500_000} {
+		b.Run(fmt.Sprint(kept), func(b *testing.B) {
+			s, height := New(), 0
+			grow := func(count int) {
+				for range count {
+					height++
+					batch := chain.BatchHeader{Seq: uint64(height)}
+					s.Note(batch)
+					s.Keep(Block{Header: chain.Header{Height: chain.Height(height), Tip: batch.Ref()}, Ref: reclog.Ref{Segment: uint32(1 + height/10_000)}})
+				}
+			}
+			for grow(kept); b.Loop(); {
+				b.StopTimer()
+				grow(1000)
+				through, _ := s.Block(chain.Height(height - kept))
+				b.StartTimer()
+				s.Prune(through.Header, nil)
+			}
+		})
+	}
+}
+
+func TestPruningFindsBlocksThatCameBelowTheOldestAndBatchesThatItOnceSpared(t *testing.T) {
+	c, s := chainstatetest.New(600)
+	keep := func(height int, segment uint32) {
+		s.Note(c.Batches[height])
+		s.Keep(Block{Header: c.Blocks[height], Ref: reclog.Ref{Segment: segment}})
+	}
+	for height := 1; height <= 600; height++ {
+		keep(height, uint32(1+height/100))
+	}
+	spared := c.Batches[5].ID()
+	if segment := s.Prune(c.Blocks[300], map[chain.Hash]bool{spared: true}); segment != 4 || !s.Batch(spared).Known() || len(s.Blocks()) != 301 {
+		t.Fatalf("it needs segment %d, and keeps %d blocks", segment, len(s.Blocks()))
+	}
+	keep(7, 1)
+	keep(599, 2)
+	if segment := s.Prune(c.Blocks[400], nil); segment != 2 || len(s.Blocks()) != 201 {
+		t.Errorf("it needs segment %d, and keeps %d blocks", segment, len(s.Blocks()))
+	}
+	for seq := 1; seq <= 600; seq++ {
+		if known := s.Batch(c.Batches[seq].ID()).Known(); known != (seq >= 400) {
+			t.Errorf("batch %d is known: %v", seq, known)
+		}
 	}
 }
