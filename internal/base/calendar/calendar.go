@@ -46,6 +46,9 @@ func (c *Calendar[Date, V]) Take(through Date, most int) (due []V) {
 	return due
 }
 
+// First returns the value that Take would give first. The calendar must not be empty.
+func (c *Calendar[Date, V]) First() (Date, V) { return c.days[0].date, c.days[0].values[0] }
+
 // DeleteFunc visits every value.
 func (c *Calendar[Date, V]) DeleteFunc(unwanted func(V) bool) {
 	c.count = 0

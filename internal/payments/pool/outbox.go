@@ -2,9 +2,11 @@ package pool
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/calendar"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -13,15 +15,29 @@ const (
 	leastHanded = 500
 	// afterAllOthers is more blocks than any payment is away.
 	afterAllOthers = 1 << 32
+	// Each beat earns rankedPerBeat, and each payment that comes or leaves rankedPerPayment, toward ranking all again.
+	rankedPerBeat    = 1 << 13
+	rankedPerPayment = 2
 )
 
 // An outbox has the payments that are due at an owner. Every node may hold the same backlog, and if all
 // handed it over at once, its owner would have no time to vote. So blocks set the pace.
 type outbox struct {
-	// entries are in order of age. They and their marks of being queued need only the hand-overs' turn.
+	// entries are in order of age, with some that have left. They and their marks of being queued need only the hand-overs' turn.
 	entries []*entry
+	ranking
 	// sent counts those that have gone to peers since the last block, and paid the clients' payments that it took.
 	sent, paid int
+}
+
+// A ranking orders an outbox that is longer than the pace allows. It outlasts the beat, so that none costs all that waits.
+type ranking struct {
+	// ranked counts the first entries, which these two have by their indexes.
+	ranked  int
+	soonest calendar.Calendar[uint64, int]
+	// passed could pay at once, but for younger ones.
+	passed []int
+	earned int
 }
 
 func (o *outbox) add(e *entry, nextStop int8) {
@@ -84,23 +100,76 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	growth, until := o.pace(owners.Batch())
 	if len(o.entries) <= until-o.sent {
 		p.send(now, o.entries, until, owners)
-		o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone || !e.queued() })
+		p.restartRanking()
 		return
 	}
+	o.earned += rankedPerBeat
+	if o.earned >= len(o.entries) {
+		p.restartRanking()
+	}
+	if o.sent >= until {
+		return
+	}
+	p.rank(now)
+	// The oldest may be junk, so they get only half of the growth.
+	for oldest := (until - o.sent) * growth / 2 / (growth + o.paid); o.sent < until && o.soonest.Len() > 0; {
+		due := o.takeSoonest(until-o.sent, &oldest)
+		p.send(now, due, math.MaxInt, owners)
+	}
+}
+
+// restartRanking also forgets the entries that have left.
+func (p *Pool) restartRanking() {
+	o := &p.handovers.outbox
 	kept := o.entries[:0]
-	for i := range inStretches(p, o.entries, warmGone) {
-		if e := o.entries[i]; !e.gone {
+	for i := range inStretches(p, o.entries, warmEntries) {
+		if e := o.entries[i]; !e.gone && e.queued() {
 			kept = append(kept, e)
 		}
 	}
-	o.entries = slices.Delete(o.entries, len(kept), len(o.entries))
-	due := o.entries
-	if room := until - o.sent; room > 0 && len(due) > room {
-		// The oldest may be junk, so they get only half of the growth.
-		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
+	o.entries, o.ranking = slices.Delete(o.entries, len(kept), len(o.entries)), ranking{}
+}
+
+// rank takes in the entries that have come since the last call.
+func (p *Pool) rank(now chain.Time) {
+	o := &p.handovers.outbox
+	fresh := o.entries[o.ranked:]
+	if o.ranked > 0 {
+		o.earned += rankedPerPayment * len(fresh)
 	}
-	p.send(now, due, until, owners)
-	p.unlocked(func() { o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued() }) })
+	for i := range inStretches(p, fresh, warmEntries) {
+		e := fresh[i]
+		if e.gone {
+			continue
+		}
+		away := p.blocksAway(now, e)
+		rounded := max(bits.Len64(away)-7, 0) // or a long chain would have a date for each payment
+		o.soonest.Add(away>>rounded<<rounded, o.ranked+i)
+		if away > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
+			o.passed = append(o.passed, o.ranked+i)
+		}
+	}
+	o.ranked = len(o.entries)
+}
+
+// takeSoonest returns about so much room. It ranks up to oldest of the passed ones first, or younger ones would pass them for ever.
+func (o *outbox) takeSoonest(room int, oldest *int) (due []*entry) {
+	for room > 0 && o.soonest.Len() > 0 && len(due) < stretch {
+		away, index := o.soonest.First()
+		isPassed := *oldest > 0 && len(o.passed) > 0 && (away > 0 || o.passed[0] < index)
+		if isPassed {
+			index, o.passed = o.passed[0], o.passed[1:]
+		} else {
+			o.soonest.Take(away, 1)
+		}
+		if e := o.entries[index]; !e.gone && e.queued() {
+			due, room = append(due, e), room-e.Room()
+			if isPassed {
+				*oldest--
+			}
+		}
+	}
+	return due
 }
 
 // send hands on payments of the outbox, until so many have gone to peers since the last block.
@@ -109,24 +178,13 @@ func (p *Pool) send(now chain.Time, due []*entry, until int, owners Owners) {
 		if p.handovers.outbox.sent >= until {
 			return
 		}
-		if e := due[i]; !e.gone {
+		if e := due[i]; !e.gone && e.queued() {
 			p.handOn(now, e, owners)
+			if !e.queued() {
+				p.handovers.outbox.earned += rankedPerPayment
+			}
 		}
 	}
-}
-
-// soonestFirst takes some of the oldest with no gap before them to be able to pay at once, or younger ones would pass them for ever.
-func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) (sorted []*entry) {
-	away := make([]uint64, len(due))
-	for i := range inStretches(p, due, warmEntries) {
-		e := due[i]
-		away[i] = p.blocksAway(now, e)
-		if away[i] > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
-			away[i], oldest = 0, oldest-1
-		}
-	}
-	p.unlocked(func() { sorted = sortedBy(due, func(i int) uint64 { return away[i] }) })
-	return sorted
 }
 
 // blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.

@@ -214,15 +214,18 @@ func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	defer p.mu.Unlock()
 	n, wasNarrow := &p.notices, p.notices.narrow
 	n.narrow = p.counts.Voids > mostVoids
-	n.repeating = slices.DeleteFunc(n.repeating, func(e *entry) bool { return e.gone })
 	for i := 0; wasNarrow && !n.narrow && i < len(n.repeating); i++ {
-		if e := n.repeating[i]; e.IsVoid() {
+		if e := n.repeating[i]; !e.gone && e.IsVoid() {
 			p.announce(e)
 		}
 	}
-	for most > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience {
+	for most > 0 && len(n.repeating) > 0 && (n.repeating[0].gone || now.Sub(n.repeating[0].notice.sentAt) >= Patience) {
 		e := n.repeating[0]
-		n.repeating, e.notice.sentAt = append(n.repeating[1:], e), now
+		n.repeating[0], n.repeating = nil, n.repeating[1:]
+		if e.gone {
+			continue
+		}
+		n.repeating, e.notice.sentAt = append(n.repeating, e), now
 		if !e.notice.fresh {
 			most -= n.send(e, owners)
 		}

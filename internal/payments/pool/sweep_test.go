@@ -25,6 +25,11 @@ func (h *countingHead) HeadStandings(n int, payment func(int) *chain.Payment) []
 	return h.Store.HeadStandings(n, payment)
 }
 
+func (h *countingHead) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
+	h.work.Add(1)
+	return h.Store.Head(key)
+}
+
 func (h *countingHead) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
 	h.work.Add(int64(n))
 	return h.Store.HeadSenders(n, sender)
@@ -80,6 +85,29 @@ func TestABlockCostsThePoolNoMoreAtTenTimesTheBacklog(t *testing.T) {
 				t.Errorf("the blocks took %d reads of the ledger, and %d at ten times the backlog", one, ten)
 			}
 		})
+	}
+}
+
+// While new accounts are rationed, ranking an order reads its payee.
+func TestABeatCostsNoMoreAtTenTimesTheBacklog(t *testing.T) {
+	const beats = 60
+	workWith := func(backlog int) int64 {
+		r := newBacklogRig(t)
+		r.pool.SubmitLot(r.Now, r.lot(historytest.Backlogs()[2].Make(r.Chain, backlog)...), make([]error, backlog))
+		r.pool.openings.mayQueue = true
+		beat := func() {
+			r.pool.KeepPace()
+			r.pool.HandOver(r.Now, ToOwners, 0, &smallBatchOwners{})
+		}
+		beat()
+		r.head.work.Store(0)
+		for range beats {
+			beat()
+		}
+		return r.head.work.Load()
+	}
+	if one, ten := workWith(20_000), workWith(200_000); ten > 2*one {
+		t.Errorf("the beats took %d reads of the ledger, and %d at ten times the backlog", one, ten)
 	}
 }
 
