@@ -10,12 +10,12 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sort"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
-	"harbor.example/kestrel/internal/base/warm"
 )
 
 const (
@@ -257,6 +257,7 @@ func (t *Trie) Get(key Key) []byte {
 // Warm brings what Get needs for some keys into the processor's cache. It takes them down together, so that their misses overlap.
 func (t *Trie) Warm(keys []Key) {
 	var room [64]*Trie
+	var read byte
 	for some := range slices.Chunk(keys, len(room)) {
 		at := room[:len(some)]
 		for i := range at {
@@ -272,10 +273,11 @@ func (t *Trie) Warm(keys []Key) {
 		}
 		for _, leaf := range at {
 			for from := 0; leaf != nil && from < min(len(leaf.records), leafBytes); from += 64 {
-				warm.Value(&leaf.records[from])
+				read |= leaf.records[from]
 			}
 		}
 	}
+	runtime.KeepAlive(read)
 }
 
 // Under yields the records whose keys begin with a prefix, in order.
