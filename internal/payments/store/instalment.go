@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -170,11 +171,18 @@ func (b *Store) BuildPlainReplay(parent chain.BatchRef, at chain.Time, limit int
 }
 
 func (b *Store) saveReplayed(parent chain.BatchRef, at chain.Time, r *ledger.Replayed) (*chain.Batch, error) {
-	preview := b.head.Load().Preview(r.Change)
-	batch := new(chain.Sealer).Seal(parent, at, r.Body, r.IDs, preview.Root)
+	var preview *ledger.Preview
+	sealer, record, large := new(chain.Sealer), b.batches.newRecord(), len(r.IDs) >= leastBeside
+	cores.Beside(large, func() {
+		b.batches.isolateIfLarge(r.Body)
+		record.Grow(r.Body)
+	}, func() {
+		cores.Beside(large, func() { sealer.Absorb(r.Body, r.IDs) }, func() { preview = b.head.Load().Preview(r.Change) })
+	})
+	batch := sealer.Seal(parent, at, r.Body, r.IDs, preview.Root)
 	batch.Attached = r.Attached
 	if !b.has(batch.Header.ID()) {
-		written, err := b.batches.write(batch, b.batches.newRecord())
+		written, err := b.batches.write(batch, record)
 		if err == nil {
 			err = b.batches.publish(written)
 		}
