@@ -168,7 +168,7 @@ func (r *Replica) openChecker() {
 		ChainID: r.basis.ChainID, Lot: spread.Lot, Cores: r.cfg.Cores, Verifier: r.basis.Verifier,
 		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
-		Wanted: r.Fetch.Wants,
+		Wanted: r.Fetch.Wants, OrphansPress: func() bool { return r.Orphans.Replay.RunsShort() },
 	})
 }
 

@@ -27,6 +27,8 @@ type Config struct {
 	Old func(chain.BatchRef) bool
 	// Wanted reports that a batch is worth the cores now, and Expected that it may be later.
 	Wanted, Expected func(chain.BatchRef) bool
+	// OrphansPress reports that the next instalment lacks orphans.
+	OrphansPress func() bool
 	// Refetch says that every body that came was wrong, and Invalid that the batch itself is.
 	Refetch func(chain.BatchRef)
 	Invalid func(chain.BatchRef, error)

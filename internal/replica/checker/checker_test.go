@@ -25,6 +25,7 @@ type rig struct {
 	queue                   *jobstest.Queue
 	known                   *chainstate.State
 	isOld, wanted, expected bool
+	presses                 bool
 	verified, refetched     int
 }
 
@@ -37,11 +38,12 @@ func newRig() *rig {
 	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true}
 	r.Checker = New(Config{
 		Lot: lot, Cores: rigCores, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
-		Old:      func(chain.BatchRef) bool { return r.isOld },
-		Wanted:   func(chain.BatchRef) bool { return r.wanted },
-		Expected: func(chain.BatchRef) bool { return r.expected },
-		Refetch:  func(chain.BatchRef) { r.refetched++ },
-		Invalid:  func(ref chain.BatchRef, _ error) { r.known.Refuse(ref.ID) },
+		Old:          func(chain.BatchRef) bool { return r.isOld },
+		Wanted:       func(chain.BatchRef) bool { return r.wanted },
+		Expected:     func(chain.BatchRef) bool { return r.expected },
+		OrphansPress: func() bool { return r.presses },
+		Refetch:      func(chain.BatchRef) { r.refetched++ },
+		Invalid:      func(ref chain.BatchRef, _ error) { r.known.Refuse(ref.ID) },
 	})
 	return r
 }

@@ -55,18 +55,21 @@ func TestAHoldersLargeOrphansDelayNoOtherHolders(t *testing.T) {
 	}
 }
 
-func TestOrphansLeaveHalfOfTheCoresToTheLedgerAndTakeAllWhileItRests(t *testing.T) {
-	r := newRig()
-	part := r.batch(1, noForgery)
-	r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(error) {})
-	r.Step()
-	r.queue.Next()
-	r.queue.Run(jobs.Ledger, "build", func() error { return nil }, nil)
-	r.Step()
-	running := []int{r.queue.Len() - 1}
-	r.queue.Next()
-	r.Step()
-	if running = append(running, r.queue.Len()); !slices.Equal(running, []int{rigCores / 2, rigCores}) {
-		t.Errorf("beside a build and after it, it had %v slices under way", running)
+func TestOrphansShareTheCoresWithTheLedgerOnlyIfTheyPress(t *testing.T) {
+	for presses, beside := range map[bool]int{false: 0, true: rigCores / 2} {
+		r := newRig()
+		r.presses = presses
+		part := r.batch(1, noForgery)
+		r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(error) {})
+		r.Step()
+		r.queue.Next()
+		r.queue.Run(jobs.Ledger, "build", func() error { return nil }, nil)
+		r.Step()
+		running := []int{r.queue.Len() - 1}
+		r.queue.Next()
+		r.Step()
+		if running = append(running, r.queue.Len()); !slices.Equal(running, []int{beside, rigCores}) {
+			t.Errorf("pressing: %t; beside a build and after it, it had %v slices under way", presses, running)
+		}
 	}
 }

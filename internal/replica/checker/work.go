@@ -97,7 +97,7 @@ func (c *Checker) Step() {
 		}
 		return false
 	})
-	c.orphans.Step()
+	c.orphans.Step(c.cfg.OrphansPress())
 }
 
 func (c *Checker) checkLot(k *check) {

@@ -5,8 +5,8 @@ import "slices"
 // unknownCores stands in for a count that is not known.
 const unknownCores = 4
 
-// A Spare runs work that no vote waits for, in slices that each take one core for a few milliseconds. While the Ledger lane
-// has a job, which a vote may wait for, slices get half of the cores, and otherwise all. Their owners take turns.
+// A Spare runs work that no vote waits for yet, in slices that each take one core for a few milliseconds. Their owners take turns.
+// Slices get all the cores, unless the Ledger lane has a job, which a vote may wait for. They then get under half, or half if they press.
 type Spare[Owner comparable] struct {
 	runner *Runner
 	cores  int
@@ -32,10 +32,13 @@ func (s *Spare[Owner]) Ready(owner Owner) {
 }
 
 // Step starts as many slices as there are cores for. It comes after the duties in a pass, so that it sees their jobs.
-func (s *Spare[Owner]) Step() {
+func (s *Spare[Owner]) Step(presses bool) {
 	most := s.cores
 	if s.runner.ledgerJobs > 0 {
-		most = max(most/2, 1)
+		most = (most - 1) / 2
+		if presses {
+			most++
+		}
 	}
 	for s.running < most && len(s.owners) > 0 {
 		owner := s.owners[0]

@@ -194,6 +194,9 @@ func (m *Machine) Pauses() bool { return m.ledger.Owed.Pauses() }
 // MayOwe reports that only the ledger at the head can tell whether an instalment comes next.
 func (m *Machine) MayOwe() bool { return m.Pauses() || m.recalls || m.memory.held > 0 }
 
+// RunsShort reports that the orphans which are read would not fill the present instalment and the next.
+func (m *Machine) RunsShort() bool { return m.memory.ahead < 2*largestBatch }
+
 // Held counts the revoked payments that are in memory.
 func (m *Machine) Held() int { return m.memory.held }
 

@@ -60,12 +60,13 @@ func (r *Review) Reserved(left []*ledger.Orphan) (reserved []*ledger.Orphan) {
 type memory struct {
 	*plan
 	// These are as of a stock. Of the orphans that there is room for, opened have been read, and have held payments.
+	// ahead is the room of those among them that no instalment has read.
 	// unread are the next reading's, and lacked are runs of rising numbers that are not in hand.
-	opened []wanted
-	held   int
-	unread []*parted
-	lacked [][]wanted
-	asOf   int
+	opened      []wanted
+	held, ahead int
+	unread      []*parted
+	lacked      [][]wanted
+	asOf        int
 
 	reading, reviewing bool
 	// dirty says that orphans have been read or the arrears have changed since the last review, which was at reviewedAt.
@@ -109,7 +110,7 @@ func (m *memory) fit() {
 	if m.asOf == m.stock {
 		return
 	}
-	m.asOf, m.opened, m.held, m.unread, m.lacked = m.stock, nil, 0, nil, nil
+	m.asOf, m.opened, m.held, m.ahead, m.unread, m.lacked = m.stock, nil, 0, 0, nil, nil
 	used, toRead, served, evicted := 0, 0, 0, false
 	m.byNeed(func(b wanted) {
 		b.room = mostHeld - used
@@ -121,6 +122,9 @@ func (m *memory) fit() {
 		case b.open != nil:
 			used += ledger.WaitingRoom(b.open.Len(), b.open.Cost(), m.in.Resumes)
 			m.held, m.opened = m.held+b.open.Len(), append(m.opened, b)
+			if a := m.ledger.Owed.Of(b.fork); a != nil && b.header.Seq >= a.Next {
+				m.ahead += b.open.Cost().Room
+			}
 		case b.isInHand():
 			if toRead < largestBatch {
 				m.unread = append(m.unread, b.parted)
