@@ -22,6 +22,9 @@ const (
 	KindOrder                // an Order
 )
 
+// MaxKindBytes caps an account's grants, and its holds, from protocol 9 on. So a wallet can read them all, and one proof can claim them.
+const MaxKindBytes = trie.MaxClaimBytes / 2
+
 // RecordKey returns a record's key in the ledger's trie.
 func RecordKey(account uint32, kind Kind, order chain.OrderKey) (key trie.Key) {
 	appendOrderKey(append(binary.BigEndian.AppendUint32(key[:0], account), byte(kind)), order)

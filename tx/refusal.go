@@ -30,6 +30,7 @@ const (
 	RefusedLimit       Refusal = "limit"
 	RefusedEnded       Refusal = "nothing_to_end"
 	RefusedHold        Refusal = "hold"
+	RefusedCap         Refusal = "too_many_records"
 	RefusedFull        Refusal = "ledger_full"
 	RefusedRation      Refusal = "ration"
 )
@@ -58,6 +59,7 @@ var explanations = map[Refusal]string{
 	RefusedLimit:       "it costs more than is left of its grant's limit or hold",
 	RefusedEnded:       "a grant that it ends does not exist",
 	RefusedHold:        "it ends a grant that has a hold, and its since is not after that grant's end",
+	RefusedCap:         "its payer has as many grants, or as many open payrolls, as an account may have, and must end some",
 	RefusedFull:        "the ledger has no room for the accounts that it opens",
 	RefusedRation:      "it is beyond its source's ration of new accounts and records",
 }

@@ -295,6 +295,12 @@ func (t *Trie) Under(prefix []byte) iter.Seq[Record] {
 	}
 }
 
+// BytesUnder returns the length of the records with a prefix. If they fit in a leaf, it returns that leaf's.
+func (t *Trie) BytesUnder(prefix []byte) uint64 {
+	found, _ := t.descend(prefix)
+	return found.Sum().Bytes
+}
+
 // descend returns the way to a part that has all the keys with a prefix. That is a leaf, unless all its keys have the prefix.
 func (t *Trie) descend(prefix []byte) (found *Trie, path []Fork) {
 	var key Key

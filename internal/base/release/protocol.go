@@ -64,8 +64,9 @@ const (
 	ReturningHolders Protocol = 9
 	// WaryForcing lets a forced withdrawal say that it fails if a dated order or a plain payment may have had its ID.
 	WaryForcing Protocol = 9
-	// WholePulls keep a payee's order of several steps out of fresh batches.
-	WholePulls Protocol = 9
+	// StrictBatches keep out of fresh batches a payee's order of several steps, and grants and holds beyond an account's cap.
+	// With them a ration of openings counts only accounts.
+	StrictBatches Protocol = 9
 	// FinalConversions keep a key's orders out of fresh batches until its conversion is final.
 	FinalConversions Protocol = 9
 	// SharedSpans let a node ask its peers for old spans of the table of orders. An earlier build would complain of the request.

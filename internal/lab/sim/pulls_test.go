@@ -26,7 +26,7 @@ func (w *world) splitPull() *payment {
 
 func TestAMerchantsOrderOfSeveralStepsEntersOnlyBeforeProtocol9(t *testing.T) {
 	t.Parallel()
-	play(t, 1, func(p *plan) { noWallets(p); *p = withTransactions(*p); p.protocol = release.WholePulls - 1 }, func(w *world) {
+	play(t, 1, func(p *plan) { noWallets(p); *p = withTransactions(*p); p.protocol = release.StrictBatches - 1 }, func(w *world) {
 		w.wallets.stopped = true
 		first := w.splitPull()
 		w.within(commitLimit, "it commits", func() bool { w.submitAnywhere(first); return w.entered(first) })

@@ -78,7 +78,7 @@ func (d *door) checkTransaction(p *chain.Payment, head, final ledger.Standing, n
 		}
 	}
 	switch {
-	case t.Envelope().SplitsPull() && d.Store.TakesOnlyWholePulls():
+	case t.Envelope().SplitsPull() && d.Store.IsStrict():
 		return refusedBy(api.CodeRefused, tx.RefusedScope, "a grant that names its payee signs only orders of one step, so %s")
 	case final.Closed():
 		return refusedBy(api.CodeOrderClosed, d.Store.JudgeFinal(t), "the transaction can enter no more, since %s. It may have entered before this node's history begins")

@@ -12,7 +12,7 @@ type Change struct {
 	opened      []chain.Key
 	yielded     []chain.Payment
 	replay      *chain.Replay
-	splitsPull  bool
+	lax         bool
 	conversions Conversions
 	// These are the tables before and after it. Both are nil if the batch has no orders.
 	ordersBefore, orders *OrderTable
@@ -24,8 +24,8 @@ type Change struct {
 	lasting *trieChange
 }
 
-// SplitsPull reports that some transaction does, and is not one that a replay brings back.
-func (c *Change) SplitsPull() bool { return c.splitsPull && c.replay == nil }
+// Lax reports that a Strict execution would keep out some transaction, which is not one that a replay brings back.
+func (c *Change) Lax() bool { return c.lax && c.replay == nil }
 
 // Bytes returns about how much memory the change holds.
 func (c *Change) Bytes() int {

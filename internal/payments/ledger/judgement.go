@@ -26,8 +26,8 @@ type judgement struct {
 
 	payees []int
 	// openings counts the new accounts, lasting orders and grants.
-	openings int
-	fee      uint64
+	openings, newAccounts int
+	fee                   uint64
 	// flags are those that the payer gains.
 	flags uint64
 	edits []trie.Record
@@ -75,7 +75,7 @@ func (j *judgement) mayEnter() tx.Refusal {
 func (j *judgement) plan() tx.Refusal {
 	for _, plan := range [...]func(*judgement) tx.Refusal{
 		(*judgement).planMigration, (*judgement).planOrder, (*judgement).planGrant, (*judgement).planFee, (*judgement).planSpending,
-		(*judgement).planEnds, (*judgement).planControl, (*judgement).checkFunds,
+		(*judgement).planEnds, (*judgement).planControl, (*judgement).checkFunds, (*judgement).checkCap,
 	} {
 		if refusal := plan(j); refusal != "" {
 			return refusal
@@ -130,7 +130,8 @@ func (j *judgement) findPayees(first int) {
 		}
 	}
 	slices.SortFunc(strangers, chain.Key.Compare)
-	j.openings = len(slices.Compact(strangers))
+	j.newAccounts = len(slices.Compact(strangers))
+	j.openings = j.newAccounts
 }
 
 func (j *judgement) feePayer() *party {
@@ -181,17 +182,19 @@ func (j *judgement) checkFunds() tx.Refusal {
 		return tx.RefusedFunds
 	case !j.sponsor.covered():
 		return tx.RefusedSponsor
-	case j.size+len(j.step.Transfers) > mostOpened && j.opensAccounts():
+	case j.size+len(j.step.Transfers) > mostOpened && j.newAccounts > 0:
 		return tx.RefusedFull
 	}
 	return ""
 }
 
-func (j *judgement) opensAccounts() bool {
-	for i, found := range j.payees {
-		if j.resolve(found, &j.step.Transfers[i].To) == absent {
-			return true
-		}
+// checkCap comes last, since only a Strict execution heeds it. It goes by the batch's parent, so a batch may pass the cap.
+func (j *judgement) checkCap() tx.Refusal {
+	isFull := func(kind tx.Kind) bool {
+		return j.lasting.trie.BytesUnder(tx.Query{Kind: kind}.Prefix(uint32(j.payer.index))) > tx.MaxKindBytes
 	}
-	return false
+	if (j.step.Grant != nil && isFull(tx.KindGrant)) || (j.envelope.Steps > 1 && j.begins() && isFull(tx.KindHold)) {
+		return tx.RefusedCap
+	}
+	return ""
 }

@@ -17,16 +17,17 @@ func (e *Execution) transact(w *sighting, i int, ration *Ration) tx.Refusal {
 		return tx.RefusedTime
 	}
 	j, refusal := e.judgeSighted(w, i)
-	if refusal != "" {
+	if refusal != "" && refusal != tx.RefusedCap {
 		return refusal
+	} else if j.envelope.SplitsPull() {
+		refusal = tx.RefusedScope
 	}
-	splits := j.envelope.SplitsPull()
-	if splits && e.WholePulls {
-		return tx.RefusedScope
+	if refusal != "" && e.Strict {
+		return refusal
 	} else if !j.withinRation(ration) {
 		return tx.RefusedRation
 	}
-	e.effect, e.splitsPull = j.apply(), e.splitsPull || splits
+	e.effect, e.lax = j.apply(), e.lax || refusal != ""
 	return ""
 }
 
@@ -37,15 +38,24 @@ func (e *Execution) judgeSighted(w *sighting, i int) (*judgement, tx.Refusal) {
 // Effect returns that of the last transaction that has entered.
 func (e *Execution) Effect() tx.Effect { return e.effect }
 
-// withinRation may overdraw it, or a large step could never enter. A revocation needs none, since a thief could use it up.
+// withinRation may overdraw it, since an owner has saved up for a large step. Lasting records need none until the ledger is
+// full. Nor does a revocation then, since a thief could use the ration up. But a controller can be changed without end.
 func (j *judgement) withinRation(r *Ration) bool {
-	opens := j.openings > 0 && !j.t.Revokes()
-	if !r.Admits(true, opens) {
+	opens := j.openings
+	switch {
+	case r == nil:
+		return true
+	case j.t.Revokes() && j.Strict && r.IsFull() && len(j.step.Ends) == 0:
+		return r.Admits(false, false)
+	case j.t.Revokes():
+		opens = 0
+	case j.Strict && !r.IsFull():
+		opens = j.newAccounts
+	}
+	if !r.Admits(true, opens > 0) {
 		return false
 	}
-	if r != nil && opens {
-		r.Openings -= j.openings - 1
-	}
+	r.Openings -= max(opens-1, 0)
 	return true
 }
 

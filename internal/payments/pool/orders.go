@@ -41,6 +41,8 @@ type payer struct {
 	cancels    uint32
 	// landedIn is the sweep that saw those of its flight land.
 	landedIn uint32
+	// openings is what it has saved up of that ration.
+	openings int32
 	// queues are made as they are needed. Most payers need only one, which is in lone.
 	queues [inRun]*orderQueue
 	lone   orderQueue

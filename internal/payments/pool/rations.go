@@ -30,7 +30,9 @@ type Shares struct{ Overdrafts, Openings float64 }
 func (p *Pool) RationOf(shares Shares) ledger.Ration {
 	seconds := p.rationSeconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * OverdraftsPerSecond)), Openings: math.MaxInt32}
-	if p.Scarce() {
+	if p.ledgerIsFull.Load() {
+		ration.Openings = ledger.NoRoom
+	} else if p.Scarce() {
 		ration.Openings = int(math.Round(seconds * shares.Openings * p.openingsPerSecond()))
 	}
 	return ration
@@ -47,7 +49,7 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 		ration.Overdrafts = between(chain.Time(p.overdraftsPerSecond() / offeredPart))
 	}
 	if p.ledgerIsFull.Load() {
-		ration.Openings = 0
+		ration.Openings = ledger.NoRoom
 	} else if p.Scarce() {
 		ration.Openings = between(chain.Time(max(1, p.Rules().NewAccounts/offeredPart)))
 	}
@@ -86,7 +88,7 @@ func (p *Pool) followOpenings(dated chain.Time) {
 }
 
 // queuesToOpen reports that a payment opens an account while owners may have lines for that.
-func (p *Pool) queuesToOpen(e *entry) bool { return p.openings.mayQueue && p.opens(&e.Payment) }
+func (p *Pool) queuesToOpen(e *entry) bool { return p.openings.mayQueue && p.opens(&e.Payment) > 0 }
 
 func (p *Pool) openingsPerSecond() float64 {
 	if p.ledgerIsFull.Load() {
@@ -106,18 +108,24 @@ func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
 	if p.CostOf(payment) > balance {
 		return chain.ReasonOverdraft
 	}
-	if p.rationsOpenings.Load() && !revokes(payment) && p.opens(payment) {
+	if p.rationsOpenings.Load() && p.opens(payment) > 0 {
 		return chain.ReasonNewAccount
 	}
 	return ""
 }
 
 // spend takes a payment out of a balance, or out of a ration if it needs one. It reports false if that is used up.
+// Each batch has a fresh one, so nothing may overdraw it. A step that opens more must save up at an owner.
 func (p *Pool) spend(ration *ledger.Ration, balance *uint64, payment *chain.Payment) bool {
 	needs := p.rationFor(payment, *balance)
-	if !ration.Admits(needs != chain.ReasonOverdraft, needs == chain.ReasonNewAccount) {
+	more := 0
+	if needs == chain.ReasonNewAccount && payment.Attached != nil {
+		more = max(p.opens(payment)-1, 0)
+	}
+	if (more > 0 && more >= ration.Openings) || !ration.Admits(needs != chain.ReasonOverdraft, needs == chain.ReasonNewAccount) {
 		return false
 	}
+	ration.Openings -= more
 	if needs != chain.ReasonOverdraft {
 		*balance -= min(*balance, p.CostOf(payment))
 	}

@@ -155,7 +155,7 @@ func TestNoAccountOpensWhileTheLedgerFillsTheMemory(t *testing.T) {
 		r.block(now, next...)
 	}
 	expect(t, cut, other)
-	if owners, offered := r.RationOf(Shares{1, 1}), r.OfferedRation(0, 60_000, false); owners.Openings != 0 || offered.Openings != 0 {
+	if owners, offered := r.RationOf(Shares{1, 1}), r.OfferedRation(0, 60_000, false); !owners.IsFull() || !offered.IsFull() {
 		t.Errorf("a batch may take %+v from an owner, and %+v besides", owners, offered)
 	}
 }

@@ -19,25 +19,21 @@ func (p *Pool) BlockInterval() time.Duration { return time.Duration(p.interval.L
 
 // CostOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
 func (p *Pool) CostOf(payment *chain.Payment) uint64 {
-	rules, result := p.Rules(), chain.Paid
-	if rules.OpeningFee > 0 && p.opens(payment) {
-		result = chain.PaidOpening
-	}
-	var excess uint64
-	fee := rules.Charge(result)
+	rules, fees, openings := p.Rules(), 1, 0
 	if payment.Attached != nil {
-		excess, fee = bits.Mul64(rules.Fee, uint64(payment.Attached.Fees))
+		fees = int(payment.Attached.Fees)
 	}
+	if rules.OpeningFee > 0 && fees > 0 {
+		openings = p.newAccounts(payment) + newRecords(payment)
+	}
+	excess, fee := bits.Mul64(rules.Fee, uint64(fees))
+	openingExcess, openingFee := bits.Mul64(rules.OpeningFee, uint64(openings))
+	fee, carry := bits.Add64(fee, openingFee, 0)
 	cost, overflow := bits.Add64(payment.Amount, fee, 0)
-	if overflow|excess != 0 {
+	if overflow|carry|excess|openingExcess != 0 {
 		return math.MaxUint64
 	}
 	return cost
-}
-
-func (p *Pool) opens(payment *chain.Payment) bool {
-	_, exists, _ := p.head.Head(payment.To)
-	return !exists
 }
 
 // followRules takes up the head's rules. It needs mu.

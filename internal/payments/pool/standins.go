@@ -55,18 +55,18 @@ func (p *Pool) noteSpoiled(now chain.Time, e *entry) {
 
 // affordsStandIn spends the ration that it needs. Otherwise it would use up what a batch allows its owner's other senders.
 func (p *Pool) affordsStandIn(e *entry) bool {
-	saved := &p.cuts.saved.overdrafts
+	saved, needs := &p.cuts.saved.overdrafts, 1.0
 	switch p.rationFor(&e.Payment, min(e.sender.unspent()+e.cost, e.sender.account.Balance)) {
 	case "":
 		return true
 	case chain.ReasonNewAccount:
-		saved = &p.cuts.saved.openings
+		saved, needs = &p.cuts.saved.openings, float64(p.opens(&e.Payment))
 	default:
 	}
-	if *saved < 1 {
+	if *saved < needs {
 		return false
 	}
-	*saved--
+	*saved -= needs
 	e.sender.spoiled = false
 	return true
 }

@@ -117,7 +117,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 	}
 	d.store.running.become(d)
 	d.reserve(total)
-	d.execution.WholePulls, d.execution.ConvertsFirst = d.store.TakesOnlyWholePulls(), d.store.rules.finalConversions.Load()
+	d.execution.Strict, d.execution.ConvertsFirst = d.store.IsStrict(), d.store.rules.finalConversions.Load()
 	d.catchUpBeside(func() {
 		d.execution.RunAll(head, portions, func(serving, i int, result chain.Result, refusal string) bool {
 			s := servings[serving]

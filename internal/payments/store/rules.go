@@ -16,8 +16,8 @@ var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of t
 
 // rules is what the store knows of changes, besides those that its states have made. Its slices are replaced, and never changed.
 type rules struct {
-	first                              chain.LedgerRules
-	yielding, transactions, wholePulls atomic.Bool
+	first                          chain.LedgerRules
+	yielding, transactions, strict atomic.Bool
 	// replayable counts the forks that may have arrears.
 	replayable                         atomic.Uint64
 	returningHolders, finalConversions atomic.Bool

@@ -18,17 +18,17 @@ func (b *Store) AllowTransactions(allowed bool) bool {
 // TakesTransactions returns what AllowTransactions was last told.
 func (b *Store) TakesTransactions() bool { return b.rules.transactions.Load() }
 
-// RequireWholePulls says whether the anchor's log keeps a transaction that SplitsPull out of fresh batches.
-// The ledger itself takes one, since an earlier batch may have it.
-func (b *Store) RequireWholePulls(required bool) { b.rules.wholePulls.Store(required) }
+// RequireStrictBatches says whether the anchor's log has fresh batches made by a ledger's Strict execution.
+// The ledger itself takes more, since an earlier batch may have it.
+func (b *Store) RequireStrictBatches(required bool) { b.rules.strict.Store(required) }
 
-// TakesOnlyWholePulls returns what RequireWholePulls was last told.
-func (b *Store) TakesOnlyWholePulls() bool { return b.rules.wholePulls.Load() }
+// IsStrict returns what RequireStrictBatches was last told.
+func (b *Store) IsStrict() bool { return b.rules.strict.Load() }
 
-// BreaksWholePulls reports that a batch which was checked or built lately may not be a fresh one.
-func (b *Store) BreaksWholePulls(batch chain.BatchRef) bool {
+// RefusesAsFresh reports that a batch which was checked or built lately may not be a fresh one.
+func (b *Store) RefusesAsFresh(batch chain.BatchRef) bool {
 	change := b.changes.get(batch)
-	return b.TakesOnlyWholePulls() && change != nil && change.SplitsPull()
+	return b.IsStrict() && change != nil && change.Lax()
 }
 
 // roomOf returns the most room that a batch can take under a max_batch, which its last transaction may pass.
@@ -41,8 +41,8 @@ func (r *rules) roomOf(maxBatch int) int {
 
 // keepOutEarly closes the standings of the transactions that the protocol does not take, so that no pool holds or sends one.
 func (r *rules) keepOutEarly(standings []ledger.Standing, payment func(i int) *chain.Payment) []ledger.Standing {
-	allowed, wholePulls := r.transactions.Load(), r.wholePulls.Load()
-	for i := 0; i < len(standings) && (!allowed || wholePulls); i++ {
+	allowed, strict := r.transactions.Load(), r.strict.Load()
+	for i := 0; i < len(standings) && (!allowed || strict); i++ {
 		if p := payment(i); p.Attached != nil && (!allowed || tx.Of(p).Envelope().SplitsPull()) {
 			standings[i] = ledger.Malformed
 		}

@@ -56,7 +56,7 @@ func (m *Mandates) Step() {
 	if changed {
 		m.Store.Enact(c.enacted)
 	}
-	m.Store.RequireWholePulls(m.Anchor.Allows(release.WholePulls))
+	m.Store.RequireStrictBatches(m.Anchor.Allows(release.StrictBatches))
 	m.Store.RequireFinalConversions(m.Anchor.Allows(release.FinalConversions))
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
 	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched

@@ -125,7 +125,7 @@ func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
 	case !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
 	case m.mistakesFork(batch):
 		return consensus.Refuse
-	case m.Store.BreaksWholePulls(batch.Ref()):
+	case m.Store.RefusesAsFresh(batch.Ref()):
 		return consensus.Refuse
 	case m.Store.NeedsOpenConversion(batch.Ref(), m.Anchor.Checkpoint().Tip):
 		return consensus.Undecided // its proposer may have read the anchor's log a moment sooner
