@@ -232,7 +232,7 @@ mutate internal/replica/duty/mandate/movements.go 'case m.mistakesFork(batch):' 
 directed TestNoProposerFailsAForcedWithdrawalForAResetThatNeverCame "a forced withdrawal is its controller's, and yields to a reset"
 
 # Without the voters' refusal of a merchant's order of several steps.
-mutate internal/replica/duty/mandate/movements.go 'case m.Store.BreaksWholePulls(batch.Ref()):' 'case false:'
+mutate internal/replica/duty/mandate/movements.go 'case m.Store.RefusesAsFresh(batch.Ref()):' 'case false:'
 directed TestNoProposerLetsAMerchantTrapAHold 'the script'
 
 # Without the members' notes of a closing.
