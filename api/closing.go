@@ -54,6 +54,8 @@ type PaidOut struct {
 	Payout
 	// Earlier says that another call had made the payout, perhaps to another address.
 	Earlier bool `json:"earlier"`
+	// More says that nothing is paid yet, since the claim has further pages.
+	More bool `json:"more,omitempty"`
 }
 
 // Payouts answers the anchor's GET /v1/payouts.

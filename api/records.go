@@ -15,6 +15,8 @@ type Records struct {
 	// Orders has each that was asked for, and Grants those that exist.
 	Orders []OrderRecord `json:"orders"`
 	Grants []Grant       `json:"grants"`
+	// Next asks for the next page of grants, if this is one and not the last.
+	Next string `json:"next,omitempty"`
 }
 
 // An OrderRecord is a lasting order's.

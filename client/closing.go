@@ -18,8 +18,17 @@ func (c *Client) Worth(ctx context.Context, closed *api.Closed, account chain.Ke
 	err = nodes.Retry(ctx, func() error {
 		denied := false
 		err := c.nodes.Sweep(ctx, func(node string) error {
-			shown := new(tx.Worth)
-			covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+account.String()+"/worth", 0, nil, shown)
+			url, shown := node+"/v1/accounts/"+account.String()+"/worth", new(tx.Worth)
+			covers, err := c.nodes.Ask(ctx, url, 0, nil, shown)
+			if nodes.HasCode(err, api.CodeTooLarge) {
+				shown, err = tx.GatherWorth(func(at tx.Cursor) (*tx.Worth, error) {
+					page := new(tx.Worth)
+					if err := c.nodes.Call(ctx, url+"?page="+at.String(), 0, nil, page); err != nil {
+						return nil, nodes.Plain(err)
+					}
+					return page, checkSubject(page, closed, account)
+				})
+			}
 			if nodes.HasCode(err, api.CodeNoProof) && covers.FinalHeight < closed.Block.Height {
 				return fmt.Errorf("it is behind: the chain closed at block %d, and its final block is %d", closed.Block.Height, covers.FinalHeight)
 			} else if denied = denied || nodes.HasCode(err, api.CodeNoProof); err != nil {
@@ -38,13 +47,20 @@ func (c *Client) Worth(ctx context.Context, closed *api.Closed, account chain.Ke
 }
 
 func checkWorth(worth *tx.Worth, closed *api.Closed, account chain.Key) error {
+	if err := checkSubject(worth, closed, account); err != nil {
+		return err
+	}
+	_, _, err := worth.Verify()
+	return err
+}
+
+func checkSubject(worth *tx.Worth, closed *api.Closed, account chain.Key) error {
 	if worth.Account != account {
 		return errors.New("it proves another account")
 	} else if worth.Batch.Ref() != closed.Block.Tip {
 		return fmt.Errorf("its proof is of batch %d, and the chain closed at batch %d", worth.Batch.Seq, closed.Block.Tip.Seq)
 	}
-	_, _, err := worth.Verify()
-	return err
+	return nil
 }
 
 // NewClaim returns the claim of a whole account for an address, signed by its controller's keys. An exit's needs none.
@@ -79,8 +95,12 @@ func warrantOf(view *tx.View, hash chain.Hash, signers []chain.Signer) (tx.Warra
 // PayOut has the anchor of a closed chain pay a claim. However often it is called, the account is paid once.
 func (c *Client) PayOut(ctx context.Context, claim *tx.Claim) (paid api.PaidOut, err error) {
 	err = nodes.Retry(ctx, func() (err error) {
-		paid, err = c.escrow.PayOut(ctx, claim)
-		return anchorsRuling(err)
+		for _, post := range claim.Posts() { // from the first, since a new leader has none of them
+			if paid, err = c.escrow.PayOut(ctx, post); err != nil || !paid.More {
+				return anchorsRuling(err)
+			}
+		}
+		return anchorsRuling(api.Refuse(api.CodeBadProof, "%v", tx.ErrPageSkipped))
 	})
 	return paid, err
 }

@@ -84,23 +84,52 @@ func (now present) covers(said api.Coverage) error {
 
 // Records proves an account and the lasting records of up to 100 of its orders, or with none, all of its grants and holds.
 // The view is at least as new as the anchor's checkpoint was when it was called. While the anchor is silent, it is as new as Account's figures.
+// Over 2 MB of grants and holds come in pages, which may be of different blocks. The view then has each that stood throughout the call.
 func (c *Client) Records(ctx context.Context, address chain.Key, orders ...chain.OrderKey) (*tx.View, error) {
 	floor, err := c.present(ctx, address)()
 	if err != nil {
 		return nil, err
 	}
-	route, now := "grants", at(floor)
+	now := at(floor)
+	var pager *tx.Pager
+	for {
+		got, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (recordsAnswer, error) {
+			return c.list(ctx, turn, address, orders, pager, now)
+		})
+		if err != nil {
+			return nil, explainRefusal(err, false)
+		} else if pager = got.pager; pager == nil {
+			return got.view, nil
+		} else if pager.Done {
+			return pager.Listed(got.view), nil
+		}
+	}
+}
+
+// A recordsAnswer is one answer to Records. It has a pager if the account's grants and holds come in pages.
+type recordsAnswer struct {
+	view  *tx.View
+	pager *tx.Pager
+}
+
+func (c *Client) list(ctx context.Context, turn *nodes.Turn, address chain.Key, orders []chain.OrderKey, pager *tx.Pager, now present) (recordsAnswer, error) {
+	route := "grants"
 	if len(orders) > 0 {
 		route = "records?orders=" + keyList(orders...)
+	} else if pager != nil {
+		route += "?page=" + pager.Next.String()
 	}
-	view, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (*tx.View, error) {
-		_, s, err := c.proveRecords(ctx, turn, address, route, now)
-		if err != nil {
-			return nil, err
-		}
-		return s.View, errors.Join(checkCovers(s.View, orders), now.check(&s.block))
-	})
-	return view, explainRefusal(err, false)
+	_, s, err := c.proveRecords(ctx, turn, address, route, now)
+	switch {
+	case route == "grants" && nodes.HasCode(err, api.CodeTooLarge):
+		return c.list(ctx, turn, address, nil, &tx.Pager{}, now)
+	case err != nil:
+		return recordsAnswer{}, err
+	case pager == nil:
+		return recordsAnswer{s.View, nil}, errors.Join(checkCovers(s.View, orders), now.check(&s.block))
+	}
+	next, err := pager.With(s.View)
+	return recordsAnswer{s.View, &next}, errors.Join(err, now.check(&s.block))
 }
 
 func checkCovers(view *tx.View, orders []chain.OrderKey) (err error) {

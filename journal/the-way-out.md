@@ -36,7 +36,7 @@ A deposit that the ledger had not made is paid back by its ID. Adding it to its 
 
 ### One payout or many
 
-A payout for each hold would need no limit on a proof's size, but a wallet could never know that a node had shown them all. One payout for the whole account is complete by its proof, at the cost of a limit of 24 MB of holds.
+A payout for each hold would need no limit on a proof's size, but a wallet could never know that a node had shown them all. One payout for the whole account is complete by its proof, and a large account's proof [comes in pages](pages-of-grants.md).
 
 ### What was run
 
@@ -108,7 +108,7 @@ A repeat of a deposit that the log holds still succeeds, even if it is to be pai
 
 Each member notes the closing [outside its home](../docs/anchor.md#backups) before anyone can read it there. If a restored log lacks a closing that any member has noted, the anchor logs it again with the same ID before anything becomes final. A log that holds the closing waits for no validator when it starts.
 
-- A node serves the proof of an account with up to 2 MB of grants and holds, and a disk that of one with up to 24 MB.
+- A node's proof of an account comes in pages above 2 MB of grants and holds, and a disk's above 24 MB.
 - **The anchor and the nodes keep every payout's entry in memory,** since no summary follows a closing.
 
 ## From TypeScript

@@ -34,6 +34,8 @@ type Proof struct {
 	Trie   trie.Sum     `json:"trie,omitzero"`
 	// Parts has one for each Query.
 	Parts []trie.Proof `json:"parts"`
+	// Page has some of the account's grants and holds, if a Cursor has asked for them.
+	Page trie.Page `json:"page,omitempty"`
 }
 
 // ErrNotCovered means that a sound proof is silent about what was asked for.
@@ -48,6 +50,7 @@ type View struct {
 
 	index uint32
 	parts []part
+	page  *trie.Span
 }
 
 type part struct {
@@ -71,6 +74,11 @@ func (p *Proof) Verify(batch *chain.BatchHeader, address chain.Key) (*View, erro
 			return nil, err
 		}
 		v.parts = append(v.parts, part{p.Parts[i].Prefix, records})
+	}
+	if p.Page != nil {
+		if v.page, err = p.Page.Verify(p.Trie); err != nil {
+			return nil, err
+		}
 	}
 	return v, nil
 }

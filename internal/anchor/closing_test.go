@@ -90,7 +90,7 @@ func TestAClosedChainPaysWhatItsLedgerHadYetToMove(t *testing.T) {
 	b.wantClaim(last, 50, 0, 20)
 	b.instruct(depositOf("late", 5))
 	late, exit := b.next(1), chain.ExitOf(customer)
-	if _, err := authority.CheckClosedClaim(b.log, verifier, b.claimOf(exit, customer, last.Batch)); !errors.Is(err, authority.ErrOpen) {
+	if _, err := new(authority.Claims).Check(b.log, verifier, b.claimOf(exit, customer, last.Batch)); !errors.Is(err, authority.ErrOpen) {
 		t.Fatalf("an open chain answers %v", err)
 	}
 	b.apply(b.authority.Draft(b.now, anchor.ClosingEntry(b.log, api.NoFinalBatch)))
@@ -107,10 +107,10 @@ func TestAClosedChainPaysWhatItsLedgerHadYetToMove(t *testing.T) {
 		"not of the batch": b.claimOf(exit, customer, stale.Batch), "not the exit": b.claimOf(exit, chain.Key{8}, last.Batch),
 		"warrant": b.claimOf(customer, customer, last.Batch), "does not cover": partial,
 	} {
-		_, err := authority.CheckClosedClaim(b.log, verifier, claim)
+		_, err := new(authority.Claims).Check(b.log, verifier, claim)
 		wantError(t, err, why)
 	}
-	claim := must.Get(authority.CheckClosedClaim(b.log, verifier, b.claimOf(exit, customer, last.Batch)))
+	claim := must.Get(new(authority.Claims).Check(b.log, verifier, b.claimOf(exit, customer, last.Batch)))
 	for _, earlier := range []bool{false, true} {
 		change, paid := b.authority.Escrow.DraftPayouts(b.now, []authority.Claim{claim, claim})
 		if b.apply(change); paid[0].Amount != 20 || paid[0].Earlier != earlier || !paid[1].Earlier || b.authority.Escrow.Payouts().Sum() != 25 {

@@ -49,7 +49,12 @@ func (c *escrowProofsCommand) Run(ctx context.Context) error {
 	out := bufio.NewWriter(os.Stdout)
 	lines := json.NewEncoder(out)
 	err = node.ProveWorths(h, status.Closed.Block, accounts, func(worth *tx.Worth) error {
-		return errors.Join(context.Cause(ctx), lines.Encode(worth))
+		for _, page := range append([]*tx.Worth{worth}, worth.Pages...) {
+			if err := errors.Join(context.Cause(ctx), lines.Encode(page)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return errors.Join(err, out.Flush())
 }

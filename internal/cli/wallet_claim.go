@@ -129,8 +129,8 @@ func (c *walletClaimCommand) worthOf(ctx context.Context, nodes *client.Client, 
 	return worth, nil
 }
 
-// findWorth returns nil if the file has none of an account.
-func findWorth(path string, account chain.Key) (*tx.Worth, error) {
+// findWorth returns nil if the file has none of an account. A large one has a line for each page.
+func findWorth(path string, account chain.Key) (found *tx.Worth, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -145,11 +145,21 @@ func findWorth(path string, account chain.Key) (*tx.Worth, error) {
 		worth := new(tx.Worth)
 		if err := json.Unmarshal(lines.Bytes(), worth); err != nil {
 			return nil, fmt.Errorf("line %d of %s is no proof from 'kestrel escrow proofs': %w", number, path, err)
-		} else if worth.Account == account {
+		}
+		switch {
+		case worth.Account != account:
+		case worth.Records.Page == nil:
 			return worth, nil
+		case found == nil:
+			found = worth
+		default:
+			found.Pages = append(found.Pages, worth)
 		}
 	}
-	return nil, lines.Err()
+	if err := lines.Err(); err != nil {
+		return nil, err
+	}
+	return found, nil
 }
 
 func (f *walletFlags) printPayouts(payouts []api.PaidOut) error {

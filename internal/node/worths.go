@@ -46,9 +46,12 @@ func ProveWorths(h *home.Node, block chain.Header, accounts []chain.Key, each fu
 		addresses = slices.Values(accounts)
 	}
 	for address := range addresses {
-		worth, err := books.ProveWorth(address, trie.MaxClaimBytes)
+		worth, err := books.ProveWorth(address, trie.MaxClaimBytes, nil)
+		if errors.Is(err, trie.ErrTooLarge) {
+			worth, err = tx.GatherWorth(func(at tx.Cursor) (*tx.Worth, error) { return books.ProveWorth(address, trie.MaxProofBytes, &at) })
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("prove %s: %w", address, err)
 		} else if worth.Batch.Ref() != block.Tip {
 			return fmt.Errorf("this disk's ledger is at batch %d, and the chain closed at batch %d", worth.Batch.Seq, block.Tip.Seq)
 		}

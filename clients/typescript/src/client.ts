@@ -32,7 +32,7 @@ import { type Charged, feesOf, presentRules, type Rules } from "./rules.js";
 import { send } from "./sending.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 import type { Transaction } from "./transaction.js";
-import type { Records } from "./trie.js";
+import { firstPage, type Records } from "./trie.js";
 
 export interface Config {
   genesis: Genesis;
@@ -60,7 +60,7 @@ export interface WaitOptions extends CallOptions {
 
 export type Balance = Holding & { block: Header };
 
-/** Holdings are all that an account has and allows, as of one final block. */
+/** Holdings are all that an account has and allows, as of one final block. Over 2 MB of grants come in pages, which may be of earlier ones. */
 export interface Holdings extends Balance {
   /** What its grants and its open payrolls hold, besides the balance. */
   reserved: bigint;
@@ -68,6 +68,11 @@ export interface Holdings extends Balance {
   /** The ledger keeps no names, so each has one that is made from its key. */
   grants: (Granted & { name: string })[];
 }
+
+type Prover = (route: string) => Promise<{ records: Records; block: Header }>;
+
+/** An answer has up to 2 MB of grants in hex, and lists them again. */
+const listedGrants = { mostBytes: 16 << 20 };
 
 export const signalOf = (options: CallOptions): AbortSignal => options.signal ?? AbortSignal.timeout(60_000);
 
@@ -151,35 +156,50 @@ export class Client {
 
   /** Is balance, and also proves what is reserved, who controls the account, and all its grants. */
   async holdings(address: Hex, options: CallOptions = {}): Promise<Holdings> {
-    return this.#records(address, "grants", signalOf(options), (records, block) => ({
+    const signal = signalOf(options);
+    const read = (records: Records, block: Header): Holdings => ({
       ...records.account,
       block,
       reserved: records.reserved,
       controller: records.controller ?? oneKey(records.address),
       grants: records.grants.map(([key, granted]) => ({ ...granted, name: grantName(key) })),
-    }));
+    });
+    return this.#records(address, signal, async (prove) => {
+      try {
+        const { records, block } = await prove("grants");
+        return read(records, block);
+      } catch (error) {
+        if (!hasCode(error, "too_large")) throw error;
+      }
+      for (let pages = firstPage; ; ) {
+        const { records, block } = await prove(`grants?page=${pages.next}`);
+        pages = records.follow(pages);
+        if (pages.done) return read(records, block);
+      }
+    });
   }
 
   /** Proves one of an account's grants, or that it has none of that name. Check its terms before you count on it. */
   async grant(address: Hex, name: string, options: CallOptions = {}): Promise<Granted | undefined> {
     const key = grantKey(shaped(Hash, address, "the address"), name);
-    return this.#records(address, routeOfGrants(key), signalOf(options), (records) => records.grant(key));
+    return this.#records(address, signalOf(options), async (prove) => (await prove(routeOfGrants(key))).records.grant(key));
   }
 
   /** The proof is no older than the call. A node whose proof does not cover what is read is passed over. */
-  async #records<T>(address: Hex, route: string, signal: AbortSignal, read: (records: Records, block: Header) => T): Promise<T> {
+  async #records<T>(address: Hex, signal: AbortSignal, read: (prove: Prover) => Promise<T>): Promise<T> {
     const [{ chain }, account] = [this, shaped(Hash, address, "the address")];
     chain.floor.raise((await retry(signal, () => chain.anchor.terms(signal))).checkpoint, true);
     const floor = floorNow(chain);
     let lacksAccount = false;
-    const prove = async (visit: Visit) => {
-      const { records, block } = await proveRecords(chain, visit, account, route).catch((error: unknown) => {
-        lacksAccount ||= hasCode(error, "no_proof");
-        throw error;
+    const prove = (visit: Visit) =>
+      read(async (route) => {
+        const proven = await proveRecords(chain, visit, account, route, listedGrants).catch((error: unknown) => {
+          lacksAccount ||= hasCode(error, "no_proof");
+          throw error;
+        });
+        floor.checkFinal(proven.block.height);
+        return proven;
       });
-      floor.checkFinal(block.height);
-      return read(records, block);
-    };
     return retry(signal, () =>
       chain.nodes.race(signal, prove).catch(async (error: unknown) => {
         if (lacksAccount) await provenBalance(chain, account, signal); // which throws Unknown if the nodes agree on that

@@ -9,7 +9,7 @@ import { batchID } from "./hashes.js";
 import { textOf, within } from "./http.js";
 import type { Node } from "./node.js";
 import { Batch, fromJSON, Hash, Header, type Hex, type Shape, States, Uint } from "./shapes.js";
-import { Records, RecordsProof } from "./trie.js";
+import { firstPage, Records, RecordsProof } from "./trie.js";
 import type { Warranting } from "./warrant.js";
 
 /** The anchor holds a claim's answer for up to this long, until a quorum has saved it. */
@@ -52,6 +52,8 @@ const PaidOut = v.object({
   earlier: v.boolean(),
 });
 export type PaidOut = v.InferOutput<typeof PaidOut>;
+
+const Posted = v.object({ ...PaidOut.entries, more: v.optional(v.boolean()) });
 
 const Worth = v.object({ batch: Batch, records: RecordsProof });
 
@@ -132,34 +134,56 @@ export async function payOut(
   signal: AbortSignal,
 ): Promise<PaidOut> {
   const { account, to, warrant, proofs } = claim;
-  const bodyOf = async (text: string) => {
+  const check = (text: string) => {
     const shown = fromJSON(Worth, text);
     ensure(batchID(shown.batch) === closed.block.tip.id, "its proof is not of the batch at which the chain closed");
-    const [proven, { batch, records }] = [new Records(shown.records, shown.batch, account), JSON.parse(text)];
-    const hash = digest("kestrel/claim/v1", [chain.genesis.chainID, closed.id, account, to]);
-    return JSON.stringify({ account, to, batch, records, warrant: await warrant?.(hash, proven) });
+    return new Records(shown.records, shown.batch, account);
   };
-  const post = (body: string) => askAnchor(chain, "/v1/payouts/claims", PaidOut, signal, body);
+  /** A large account's claim has a proof for each page. */
+  const bodiesOf = async (texts: string[]) => {
+    const hash = digest("kestrel/claim/v1", [chain.genesis.chainID, closed.id, account, to]);
+    const proven = check(texts[0] ?? "");
+    const signed = await warrant?.(hash, proven);
+    return texts
+      .map((text) => JSON.parse(text))
+      .map(({ batch, records }) => JSON.stringify({ account, to, batch, records, warrant: signed }));
+  };
+  const post = async (bodies: string[]) => {
+    for (const body of bodies) {
+      const { more, ...paid } = await askAnchor(chain, "/v1/payouts/claims", Posted, signal, body);
+      if (!more) return paid;
+    }
+    throw new Refusal("bad_proof", "a page of the account's grants and holds is missing");
+  };
   if (proofs !== undefined) {
     // A proof also names the accounts beside its own.
-    const line = proofs.split("\n").find((line) => line.includes(account) && JSON.parse(line).account === account);
-    if (!line) throw new Refusal("not_found", `the proofs lack the account ${account}; if they may be only a part, get them all`);
-    const body = await bodyOf(line);
-    return retry(signal, () => post(body));
+    const lines = proofs.split("\n").filter((line) => line.includes(account) && JSON.parse(line).account === account);
+    if (!lines.length)
+      throw new Refusal("not_found", `the proofs lack the account ${account}; if they may be only a part, get them all`);
+    const bodies = await bodiesOf(lines);
+    return retry(signal, () => post(bodies));
   }
   return retry(signal, async () => {
     const deniers = new Set<Node>();
     let isProven = false;
     const claimAt = async ({ node, signal }: Visit) => {
-      const text = await textAt(node, `/v1/accounts/${account}/worth`, signal).catch((error: unknown) => {
+      const ask = (query: string) => textAt(node, `/v1/accounts/${account}/worth${query}`, signal);
+      const whole = await ask("").catch((error: unknown) => {
+        if (hasCode(error, "too_large")) return undefined;
         if (!hasCode(error, "no_proof")) throw error;
         ensure(error.finalHeight >= closed.block.height, `it is behind: the chain closed at block ${closed.block.height}`);
         deniers.add(node);
         throw error;
       });
-      const body = await bodyOf(text);
+      const texts = whole === undefined ? [] : [whole];
+      for (let pages = firstPage; whole === undefined && !pages.done; ) {
+        const text = await ask(`?page=${pages.next}`);
+        pages = check(text).follow(pages);
+        texts.push(text);
+      }
+      const bodies = await bodiesOf(texts);
       isProven = true;
-      return post(body);
+      return post(bodies);
     };
     return chain.nodes.race(signal, claimAt).catch((error: unknown) => {
       const isDenied = !isProven && !(error instanceof Lasting) && chain.nodes.enough(deniers);

@@ -24,6 +24,7 @@ export const RecordsProof = v.object({
   supply: v.optional(v.object({ movements: Uint, hash: Hash, total: Uint }), { movements: 0, hash: zero, total: 0 }),
   trie: v.optional(Sum),
   parts: list(Part),
+  page: v.optional(list(Part)),
 });
 export type RecordsProof = v.InferOutput<typeof RecordsProof>;
 
@@ -41,9 +42,18 @@ export interface LastingOrder {
 }
 
 const [settingsKind, grantKind, holdKind, orderKind] = [0n, 1n, 2n, 3n];
-const [keyBytes, leafBytes] = [15, 1024];
+const [keyBytes, leafBytes, pageBytes] = [15, 1024, 1 << 20];
 /** Is "/records" in ASCII. */
 const foldMark = "2f7265636f726473";
+
+/** Pages are those that have been read of an account with too many grants and holds for one proof. */
+export interface Pages {
+  next: string;
+  done: boolean;
+  values: [Hex, Hex][];
+}
+
+export const firstPage: Pages = { next: "first", done: false, values: [] };
 
 /** Records are what a proof shows of one account after one batch. The caller must know that the batch is anchored. */
 export class Records {
@@ -57,6 +67,7 @@ export class Records {
   readonly controller: Keyholders | undefined;
   readonly #index: bigint;
   readonly #parts: { prefix: Hex; values: Map<Hex, Hex> }[];
+  readonly #page: Span | undefined;
 
   constructor(
     proof: RecordsProof,
@@ -70,6 +81,7 @@ export class Records {
     this.movements = proof.supply.movements;
     this.#index = indexOf(proof.account, address);
     this.#parts = proof.parts.map((part) => ({ prefix: part.prefix, values: verifyPart(part, proof.trie) }));
+    this.#page = proof.page?.length ? verifyPage(proof.page, proof.trie) : undefined;
     const keyholders = readKeyholders(new Reader(this.#value(settingsKind, 0n).slice(8) || "0000"));
     this.controller = keyholders.need ? keyholders : undefined;
   }
@@ -101,6 +113,26 @@ export class Records {
     ensure(state, "the order's record has a state that this release does not know");
     const has = (step: number) => state === "paid" || !!((byte(17 + (step >> 3)) >> (step & 7)) & 1);
     return { state, terms: /^0*$/.test(terms) ? "" : terms, has };
+  }
+
+  /** Returns the pages so far with this proof's. Once they are done, they are all the grants and holds that it shows. */
+  follow({ next, values }: Pages): Pages {
+    const index = hexOf(this.#index, 4);
+    const [after, before] = [index + (next === firstPage.next ? "" : next), this.#prefixOf(orderKind)].map(wholeKey) as [
+      Hex,
+      Hex,
+    ];
+    ensure(this.#page && this.#page.first <= after, "a page of the account's grants and holds is missing");
+    const [added, done] = [this.#page.values.filter(([key]) => after < key && key < before), this.#page.last >= before];
+    // With short pages a node could keep its reader busy.
+    const bytes = added.reduce((sum, [key, value]) => sum + (key.length + value.length) / 2, 0);
+    ensure(done || bytes >= pageBytes / 2, "a page of grants and holds is cut short");
+    const all = values.concat(added);
+    if (done) {
+      const listed = new Map(all);
+      this.#parts.push(...[grantKind, holdKind].map((kind) => ({ prefix: this.#prefixOf(kind), values: listed })));
+    }
+    return { next: this.#page.last.slice(index.length), done, values: all };
   }
 
   #value(kind: bigint, order: OrderKey): Hex {
@@ -138,7 +170,7 @@ interface Stored {
 
 /** Returns the values of all the records under a part's prefix, and perhaps of others. */
 function verifyPart({ prefix, records, path }: Part, whole: Sum | undefined): Map<Hex, Hex> {
-  const [stored, key] = [recordsIn(records), prefix.padEnd(2 * keyBytes, "0")];
+  const [stored, key] = [recordsIn(records), wholeKey(prefix)];
   const [first] = stored;
   ensure(prefix.length <= 2 * keyBytes, "a prefix is longer than a key");
   let sum = first && sumOf(stored);
@@ -151,6 +183,30 @@ function verifyPart({ prefix, records, path }: Part, whole: Sum | undefined): Ma
   ensure(sum?.hash === whole?.hash && sum?.bytes === whole?.bytes, "a proof of records does not lead to the trie's hash");
   return new Map(stored.map(({ key, value }) => [key, value]));
 }
+
+/** A Span has all the records whose keys are from first to last. */
+interface Span {
+  first: Hex;
+  last: Hex;
+  values: [Hex, Hex][];
+}
+
+/** A page's parts lie side by side. The lengths in each one's path give its place. */
+function verifyPage(page: Part[], whole: Sum | undefined): Span {
+  const values = page.flatMap((part) => [...verifyPart(part, whole)]);
+  const offsets = page.map(({ prefix, path }) =>
+    path.reduce((sum, { bit, other }) => sum + (bitOf(wholeKey(prefix), Number(bit)) ? other.bytes : 0n), 0n),
+  );
+  let end = offsets[0] ?? 0n;
+  for (const [i, { records }] of page.entries()) {
+    ensure(offsets[i] === end, "a page of records leaves some out");
+    end += BigInt(records.length / 2);
+  }
+  const [[first], [last]] = [values[0] ?? [""], values.at(-1) ?? [""]];
+  return { first: offsets[0] ? first : "", last: end === (whole?.bytes ?? 0n) ? "f".repeat(2 * keyBytes) : last, values };
+}
+
+const wholeKey = (prefix: Hex) => prefix.padEnd(2 * keyBytes, "0");
 
 const bitOf = (key: Hex, bit: number) => (Number.parseInt(key.charAt(bit >> 2), 16) >> (3 - (bit & 3))) & 1;
 

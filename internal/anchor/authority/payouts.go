@@ -1,9 +1,11 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -56,7 +58,7 @@ func (p *Payouts) Page(log *anchor.Log, cursor string, limit uint64) api.Payouts
 	return page
 }
 
-// A Claim is one that CheckClosedClaim has passed.
+// A Claim is one that Claims.Check has passed.
 type Claim struct {
 	closing     chain.Hash
 	account, to chain.Key
@@ -67,19 +69,56 @@ type Claim struct {
 // ErrOpen refuses a call that is for a closed chain.
 var ErrOpen = api.Refuse(api.CodeChainOpen, "the chain has not closed, so money leaves it by a withdrawal")
 
-// CheckClosedClaim needs only a frozen log, so that a forgery never holds an Authority up.
-func CheckClosedClaim(log *anchor.Log, v chain.Verifier, c *tx.Claim) (Claim, error) {
+// ErrMorePages says that a page of a claim has been taken, and is not its last.
+var ErrMorePages = errors.New("the claim has more pages")
+
+// Claims checks those on a closed chain. It is safe for concurrent use.
+type Claims struct {
+	mu sync.Mutex
+	// tallies are of the claims that come in pages. They are facts of a ledger, so repeats and rivals can't spoil one.
+	tallies map[claimed]tx.Tally
+}
+
+type claimed struct {
+	batch   chain.BatchRef
+	account chain.Key
+}
+
+// Check needs only a frozen log, so that a forgery never holds an Authority up.
+func (cs *Claims) Check(log *anchor.Log, v chain.Verifier, c *tx.Claim) (Claim, error) {
 	closed := log.Closed()
 	if closed == nil {
 		return Claim{}, ErrOpen
 	} else if c.Batch.Ref() != closed.Block.Tip {
 		return Claim{}, api.Refuse(api.CodeBadProof, "the proof is of batch %d, and not of the batch %d at which the chain has closed", c.Batch.Seq, closed.Block.Tip.Seq)
 	}
-	worth, err := c.Verify(v, log.ChainID(), closed.ID)
-	if err != nil {
+	balance, tally, err := cs.add(c, func(before tx.Tally) (uint64, tx.Tally, error) { return c.Verify(v, log.ChainID(), closed.ID, before) })
+	switch {
+	case errors.Is(err, tx.ErrPageSkipped):
+		return Claim{}, api.Refuse(api.CodeNotReady, "%v; post them in order from the first, also after the anchor has restarted", err)
+	case err != nil:
 		return Claim{}, api.Refuse(api.CodeBadProof, "%v", err)
+	case !tally.Done:
+		return Claim{}, ErrMorePages
 	}
-	return Claim{closed.ID, c.Account, c.To, worth, c.Records.Supply.Movements}, nil
+	return Claim{closed.ID, c.Account, c.To, balance + tally.Reserved, c.Records.Supply.Movements}, nil
+}
+
+func (cs *Claims) add(c *tx.Claim, verify func(tx.Tally) (uint64, tx.Tally, error)) (uint64, tx.Tally, error) {
+	if c.Records.Page == nil {
+		return verify(tx.Tally{})
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	of := claimed{c.Batch.Ref(), c.Account}
+	balance, tally, err := verify(cs.tallies[of])
+	if err == nil {
+		if cs.tallies == nil {
+			cs.tallies = map[claimed]tx.Tally{}
+		}
+		cs.tallies[of] = tally
+	}
+	return balance, tally, err
 }
 
 // A Paying is what came of a Claim.

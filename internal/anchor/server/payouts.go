@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"net/http"
 
@@ -34,8 +35,10 @@ func (s *server) postPayout(r *http.Request) (any, error) {
 	if err := readJSON(r, remote.MaxPageBytes, "claim", claim); err != nil {
 		return nil, err
 	}
-	checked, err := authority.CheckClosedClaim(log, s.cfg.verifier, claim)
-	if err != nil {
+	checked, err := s.claims.Check(log, s.cfg.verifier, claim)
+	if errors.Is(err, authority.ErrMorePages) {
+		return api.PaidOut{More: true}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return call(r.Context(), s.shared, func(s *service.Service, done func(api.PaidOut, error)) { s.Desk().PayOut(checked, done) })

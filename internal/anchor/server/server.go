@@ -23,6 +23,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/group/live"
 	"harbor.example/kestrel/internal/anchor/keyring"
@@ -64,6 +65,7 @@ type server struct {
 	// checks has sources take turns at the pages and requests that anyone may post, one at a time.
 	checks  *intake.Turns
 	uploads *uploads
+	claims  authority.Claims
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
 	// machine is the last report of watchMachine.

@@ -169,7 +169,7 @@ func (w *world) closedLedger() *store.Store {
 func (w *world) writeClaims() (claims []*tx.Claim, unowned uint64) {
 	books, closing, final := w.closedLedger(), &w.model.closing, w.model.closedState()
 	for account := range books.FinalAddresses() {
-		worth, err := books.ProveWorth(account, trie.MaxClaimBytes)
+		worth, err := books.ProveWorth(account, trie.MaxClaimBytes, nil)
 		w.must(err)
 		_, sum, err := worth.Verify()
 		w.must(err)
@@ -211,7 +211,7 @@ func (w *world) tryToSteal(claim tx.Claim, thieves, controller tx.Keyholders) {
 		return
 	}
 	claim.Warrant = w.warrant(thieves, claim.Hash(w.chainID, w.model.closing.closed.ID))
-	if _, err := authority.CheckClosedClaim(w.anchor.authority.Log(), w.verifier(), &claim); err == nil {
+	if _, err := new(authority.Claims).Check(w.anchor.authority.Log(), w.verifier(), &claim); err == nil {
 		w.fail(checkPaidOnce, "keys that don't control %s have claimed it", claim.Account)
 	}
 	w.counts["a thief's claim refused"]++
@@ -221,7 +221,7 @@ func (w *world) tryToSteal(claim tx.Claim, thieves, controller tx.Keyholders) {
 func (w *world) claimAll(claims []*tx.Claim) {
 	g, open := w.group, 0
 	for _, claim := range claims {
-		checked, err := authority.CheckClosedClaim(w.anchor.authority.Log(), w.verifier(), claim)
+		checked, err := new(authority.Claims).Check(w.anchor.authority.Log(), w.verifier(), claim)
 		w.must(err)
 		var send func()
 		send = func() {

@@ -21,6 +21,10 @@ func (pr *prover) getWorth(c *call) error {
 	if err := c.address(&address); err != nil {
 		return err
 	}
+	page, err := c.pageOfGrants()
+	if err != nil {
+		return err
+	}
 	return c.answer(func() (any, error) {
 		if last := pr.Store.ClosedAt(); last != nil {
 			if _, _, final := pr.Store.Final(address); final != last.Tip {
@@ -28,13 +32,13 @@ func (pr *prover) getWorth(c *call) error {
 			}
 			c.seen.FinalHeight = max(c.seen.FinalHeight, last.Height) // any blocks that it lacks have no batch
 		}
-		switch worth, err := pr.Store.ProveWorth(address, trie.MaxProofBytes); {
+		switch worth, err := pr.Store.ProveWorth(address, trie.MaxProofBytes, page); {
 		case errors.Is(err, store.ErrNotFound):
 			return nil, errNoAccount(address)
 		case errors.Is(err, store.ErrBusy):
 			return nil, history.ErrBusy
 		case errors.Is(err, trie.ErrTooLarge):
-			return nil, api.Refuse(api.CodeTooLarge, "%v; 'kestrel escrow proofs' writes larger ones from a node's disk", err)
+			return nil, errManyRecords
 		default:
 			return worth, err
 		}

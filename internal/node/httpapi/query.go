@@ -17,6 +17,8 @@ var parameters = map[string][]string{
 	"/v1/accounts/{address}/payments":     {"status", "order", "limit", "cursor", "since", "until", "version", "reference", "sent", "failed"},
 	"/v1/accounts/{address}/postings":     {"status", "order", "limit", "cursor", "since", "until"},
 	"/v1/accounts/{address}/records":      {"orders", "grants", "dated", "since", "stamp", "headers"},
+	"/v1/accounts/{address}/grants":       {"page"},
+	"/v1/accounts/{address}/worth":        {"page"},
 	"/v1/transactions":                    {"wait", "timeout", "proof", "headers"},
 	"/v1/transactions/{id}":               {"wait", "timeout", "proof", "headers"},
 	"/v1/transactions/{id}/proof":         {"headers", "rows"},

@@ -28,12 +28,33 @@ func (pr *prover) getRecords(c *call) error {
 	if err != nil {
 		return err
 	}
-	return pr.sendRecords(c, append(orders, grants...), asked)
+	return pr.sendRecords(c, append(orders, grants...), nil, asked)
 }
 
-// getGrants proves all of an account's grants and holds, and so all the money that it has besides its balance.
+// getGrants proves all of an account's grants and holds, and so all the money that it has besides its balance, or one page of them.
 func (pr *prover) getGrants(c *call) error {
-	return pr.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}}, tableWish{})
+	page, err := c.pageOfGrants()
+	if err != nil {
+		return err
+	} else if page != nil {
+		return pr.sendRecords(c, nil, page, tableWish{})
+	}
+	return pr.sendRecords(c, []tx.Query{{Kind: tx.KindGrant}, {Kind: tx.KindHold}}, nil, tableWish{})
+}
+
+// A page goes only to a caller that asks for one, since any other would take it for the whole list.
+var errManyRecords = api.Refuse(api.CodeTooLarge, "%v; ask for them in pages, beginning with ?page=%s", trie.ErrTooLarge, tx.FirstPage)
+
+// pageOfGrants returns nil if the call asks for none.
+func (c *call) pageOfGrants() (*tx.Cursor, error) {
+	if c.query("page") == "" {
+		return nil, nil
+	}
+	cursor, err := tx.ParseCursor(c.query("page"))
+	if err != nil {
+		return nil, api.Refuse(api.CodeBadRequest, "page: %v", err)
+	}
+	return &cursor, nil
 }
 
 func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err error) {
@@ -55,7 +76,7 @@ func (c *call) recordKeys(name string, kind tx.Kind) (queries []tx.Query, err er
 	return queries, nil
 }
 
-func (pr *prover) sendRecords(c *call, queries []tx.Query, asked tableWish) error {
+func (pr *prover) sendRecords(c *call, queries []tx.Query, page *tx.Cursor, asked tableWish) error {
 	var address chain.Key
 	if err := c.address(&address); err != nil {
 		return err
@@ -63,13 +84,13 @@ func (pr *prover) sendRecords(c *call, queries []tx.Query, asked tableWish) erro
 	return pr.whenSteady(c, func() error {
 		var final *store.FinalRecords
 		switch err := c.work(func() (err error) {
-			final, err = pr.Store.ProveRecords(address, append([]tx.Query{{Kind: tx.KindSettings}}, queries...)...)
+			final, err = pr.Store.ProveRecordsWithin(address, trie.MaxProofBytes, page, append([]tx.Query{{Kind: tx.KindSettings}}, queries...)...)
 			return err
 		}); {
 		case errors.Is(err, store.ErrNotFound):
 			return errNoAccount(address)
 		case errors.Is(err, trie.ErrTooLarge):
-			return api.Refuse(api.CodeTooLarge, "%v; name the grants that you want at /v1/accounts/%s/records", err, address)
+			return errManyRecords
 		case err != nil:
 			return err
 		}
@@ -86,10 +107,26 @@ func (pr *prover) sendRecords(c *call, queries []tx.Query, asked tableWish) erro
 			if err != nil {
 				return nil, err
 			}
-			answer.Records, err = listRecords(view, queries)
+			if page != nil {
+				answer.Records, err = listPage(view, *page)
+			} else {
+				answer.Records, err = listRecords(view, queries)
+			}
 			return answer, err
 		})
 	})
+}
+
+func listPage(view *tx.View, at tx.Cursor) (api.Records, error) {
+	pager, err := tx.Pager{Tally: tx.Tally{Next: at}}.With(view)
+	if err != nil {
+		return api.Records{}, err
+	}
+	list, err := listRecords(pager.Listed(view), []tx.Query{{Kind: tx.KindGrant}})
+	if !pager.Done {
+		list.Next = pager.Next.String()
+	}
+	return list, err
 }
 
 func listRecords(view *tx.View, queries []tx.Query) (api.Records, error) {

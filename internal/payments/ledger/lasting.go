@@ -141,11 +141,11 @@ func (e *Execution) SetNote(name byte, value []byte) {
 // ProveRecords returns the proof of an account and some of its lasting records under Root, if it exists.
 // It does the part that needs the state, and anyone may call the function for the rest, which fails with trie.ErrTooLarge.
 func (s *State) ProveRecords(address chain.Key) (prove func(...tx.Query) (*tx.Proof, error), exists bool) {
-	return s.ProveRecordsWithin(address, trie.MaxProofBytes)
+	return s.ProveRecordsWithin(address, trie.MaxProofBytes, nil)
 }
 
-// ProveRecordsWithin is ProveRecords with another limit on the records' bytes.
-func (s *State) ProveRecordsWithin(address chain.Key, most int) (prove func(...tx.Query) (*tx.Proof, error), exists bool) {
+// ProveRecordsWithin is ProveRecords with another limit on the records' bytes. Given a cursor, it adds that page of grants and holds.
+func (s *State) ProveRecordsWithin(address chain.Key, most int, page *tx.Cursor) (prove func(...tx.Query) (*tx.Proof, error), exists bool) {
 	account, exists := s.Prove(address)
 	annex, supply, lasting := s.Annex(), s.Book().Supply, s.lasting
 	return func(queries ...tx.Query) (*tx.Proof, error) {
@@ -158,6 +158,9 @@ func (s *State) ProveRecordsWithin(address chain.Key, most int) (prove func(...t
 				return nil, trie.ErrTooLarge
 			}
 			p.Parts = append(p.Parts, part)
+		}
+		if page != nil {
+			p.Page = lasting.Page(page.Keys(account.Index(address)))
 		}
 		return p, nil
 	}, exists

@@ -1,5 +1,10 @@
 package ledger
 
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
+)
+
 // PaidPerOverdraft is how many payments that pay earn room for one that fails.
 const PaidPerOverdraft = 16
 
@@ -40,3 +45,14 @@ func spend(left *int) bool {
 	*left--
 	return true
 }
+
+// Payees counts those that a payment or a transaction names, with any repeats.
+func Payees(p *chain.Payment) int {
+	if p.Attached == nil {
+		return 1
+	}
+	return len(tx.Of(p).Transfers())
+}
+
+// Payee returns one of a transaction's.
+func Payee(handle *chain.Payment, i int) *chain.Key { return &tx.Of(handle).Transfers()[i].To }

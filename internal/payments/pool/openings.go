@@ -5,7 +5,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/tx"
 )
 
 // opens returns how much of the ration of openings a payment needs after the head.
@@ -20,22 +19,17 @@ func (p *Pool) opens(payment *chain.Payment) int {
 
 // newAccounts counts the payees that the head lacks.
 func (p *Pool) newAccounts(payment *chain.Payment) int {
-	var transfers []tx.Transfer
-	if payment.Attached != nil {
-		if transfers = tx.Of(payment).Transfers(); len(transfers) == 0 {
-			return 0
-		}
-	}
-	if len(transfers) <= 1 {
+	payees := ledger.Payees(payment)
+	if payees <= 1 {
 		if _, exists, _ := p.head.Head(payment.To); exists {
 			return 0
 		}
-		return 1
+		return payees
 	}
 	var strangers []chain.Key
-	for i, payee := range p.head.HeadSenders(len(transfers), func(i int) (*chain.Key, ledger.Places) { return &transfers[i].To, ledger.Places{} }) {
+	for i, payee := range p.head.HeadSenders(payees, func(i int) (*chain.Key, ledger.Places) { return ledger.Payee(payment, i), ledger.Places{} }) {
 		if payee.Nonce == ledger.NoAccount {
-			strangers = append(strangers, transfers[i].To)
+			strangers = append(strangers, *ledger.Payee(payment, i))
 		}
 	}
 	slices.SortFunc(strangers, chain.Key.Compare)
@@ -47,5 +41,5 @@ func newRecords(payment *chain.Payment) int {
 	if payment.Attached == nil || payment.Attached.Part != 0 || isCancel(payment) {
 		return 0
 	}
-	return payment.Cost().Openings - len(tx.Of(payment).Transfers())
+	return payment.Cost().Openings - ledger.Payees(payment)
 }

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
+	"harbor.example/kestrel/tx/trie"
 )
 
 // JudgeHead says why a transaction could not follow the head state, whatever the time and the rations.
@@ -28,6 +29,11 @@ type FinalRecords struct {
 
 // ProveRecords proves an account's lasting records in the final state. Its errors are those of ProveAccount, and trie.ErrTooLarge.
 func (b *Store) ProveRecords(address chain.Key, queries ...tx.Query) (*FinalRecords, error) {
+	return b.ProveRecordsWithin(address, trie.MaxProofBytes, nil, queries...)
+}
+
+// ProveRecordsWithin is ProveRecords for up to room bytes of records, and for a page of grants and holds if there is a cursor.
+func (b *Store) ProveRecordsWithin(address chain.Key, room int, page *tx.Cursor, queries ...tx.Query) (*FinalRecords, error) {
 	b.lockHashedFinal()
 	final, batch, err := b.restingFinal()
 	if err != nil {
@@ -35,7 +41,7 @@ func (b *Store) ProveRecords(address chain.Key, queries ...tx.Query) (*FinalReco
 		return nil, err
 	}
 	records := &FinalRecords{Block: b.finalBlock, Batch: batch}
-	prove, exists := final.ProveRecords(address)
+	prove, exists := final.ProveRecordsWithin(address, room, page)
 	b.finalMu.Unlock()
 	if !exists {
 		return nil, fmt.Errorf("account %s: %w", address, ErrNotFound)

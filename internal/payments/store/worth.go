@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"iter"
 
 	"harbor.example/kestrel/chain"
@@ -21,24 +20,18 @@ func (b *Store) ClosedAt() *chain.Header {
 	return &b.rules.escrow.Closing.Block
 }
 
-// ProveWorth proves all that an account has in the final state, with records of up to room bytes. Its errors are those of ProveRecords.
-func (b *Store) ProveWorth(address chain.Key, room int) (*tx.Worth, error) {
-	b.lockHashedFinal()
-	final, batch, err := b.restingFinal()
-	if err != nil {
-		b.finalMu.Unlock()
-		return nil, err
+// ProveWorth proves all that an account has in the final state, with records of up to room bytes, or else with one page of them.
+// Its errors are those of ProveRecords.
+func (b *Store) ProveWorth(address chain.Key, room int, page *tx.Cursor) (*tx.Worth, error) {
+	queries := tx.WorthQueries
+	if page != nil {
+		queries = []tx.Query{{Kind: tx.KindSettings}}
 	}
-	prove, exists := final.ProveRecordsWithin(address, room)
-	b.finalMu.Unlock()
-	if !exists {
-		return nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
-	}
-	records, err := prove(tx.WorthQueries...)
+	final, err := b.ProveRecordsWithin(address, room, page, queries...)
 	if err != nil {
 		return nil, err
 	}
-	return &tx.Worth{Account: address, Batch: batch, Records: *records}, nil
+	return &tx.Worth{Account: address, Batch: final.Batch, Records: *final.Records}, nil
 }
 
 // FinalAddresses yields those of the final state, which must not move meanwhile.

@@ -3,7 +3,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -14,13 +13,11 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
-	"harbor.example/kestrel/tx/trie"
 	"harbor.example/kestrel/tx/txtest"
 )
 
@@ -29,8 +26,8 @@ type unsigner struct{ chain.Signer }
 
 func (unsigner) Sign(chain.Hash) chain.Signature { return chain.Signature{1} }
 
-// A ledger that refused so many holds would do right too.
-func TestOpenOneAccountsHoldsCutAClosedChainsProofsShort(t *testing.T) {
+// The ledger is on protocol 8, which has no cap.
+func TestAClosedChainProvesAnAccountWithAnyNumberOfHolds(t *testing.T) {
 	const wallets, holds = 10, 76_000
 	anchor, places := testnet.OnOwnAddresses(1, false)
 	rules := testnet.Rules{Wallets: wallets, Family: keys.DevnetFamily, Epoch: time.Minute, BlockInterval: time.Second, MaxBatch: 1 << 16, Stakes: testnet.Stakes(1, false)}
@@ -55,14 +52,13 @@ func TestOpenOneAccountsHoldsCutAClosedChainsProofsShort(t *testing.T) {
 	for some := range slices.Chunk(all, 4000) {
 		last.Height, last.Tip = last.Height+1, must.Get(books.Build(last.Tip, now, some, rules.MaxBatch)).Header.Ref()
 	}
+	left, _, _ := books.Head(payer.Signer.Public())
 	must.Pass(t, books.Close())
 
-	proved := 0
-	wrong := ProveWorths(h, last, nil, func(*tx.Worth) error { proved++; return nil })
-	if wrong != nil && !errors.Is(wrong, trie.ErrTooLarge) {
-		t.Fatal(wrong)
-	} else if proved < wallets {
-		wrong = fmt.Errorf("%d of %d wallets have a proof: %w", proved, wallets, wrong)
+	proved := map[chain.Key]*tx.Worth{}
+	must.Pass(t, ProveWorths(h, last, nil, func(w *tx.Worth) error { proved[w.Account] = w; return nil }))
+	large := proved[payer.Signer.Public()]
+	if _, sum, err := large.Verify(); len(proved) < wallets || len(large.Pages) == 0 || err != nil || sum != left.Balance+holds*hold.Amount {
+		t.Errorf("%d of %d wallets have a proof, and the large one's shows %d: %v", len(proved), wallets, sum, err)
 	}
-	openbug.Expect(t, wrong)
 }
