@@ -22,9 +22,9 @@ func (w *orderWaste) restrainsBacked(e *entry) bool {
 func (w *orderWaste) fly(e *entry, sign int, landed bool) {
 	if backer := backerOf(e); backer != nil {
 		its := w.backers[*backer]
-		its.inRuns += sign * e.Room()
+		its.inRuns += int32(sign * e.Room())
 		if landed {
-			its.landed += e.Room()
+			its.landed += int32(e.Room())
 		}
 		w.backers[*backer] = its
 	}

@@ -108,13 +108,13 @@ func (e *entry) moveTo(next stage) {
 	if e.stage < inRun {
 		s.payer.queues[e.stage].remove(e)
 	} else if e.stage == inRun {
-		s.payer.inRuns, s.spent = s.payer.inRuns-e.Room(), s.spent-e.cost
+		s.payer.inRuns, s.spent = s.payer.inRuns-int32(e.Room()), s.spent-e.cost
 		e.run, e.cost = 0, 0
 	}
 	e.stage = next
 	switch {
 	case next == inRun:
-		s.payer.inRuns, s.spent = s.payer.inRuns+e.Room(), s.spent+e.cost
+		s.payer.inRuns, s.spent = s.payer.inRuns+int32(e.Room()), s.spent+e.cost
 	case next > inRun:
 	case e.Kind() == chain.KindStop || isRevocation(e) || (isCancel(&e.Payment) && next != cancelling):
 		q := s.queueFor(next)

@@ -22,9 +22,9 @@ type orderSweep struct {
 
 // A flight is a payer's orders in this node's runs.
 type flight struct {
-	inRuns int
+	inRuns int32
 	// landed counts those that entered a batch, as the last sweep saw.
-	landed int
+	landed int32
 }
 
 // orderWaste guards an owner's credit. For one fee a payer can stop all that it has in runs, or empty its account under them.
@@ -176,7 +176,7 @@ func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	}
 	p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits, in case they can still enter
 	if e.stage == inRun && standing == ledger.Taken {
-		e.sender.payer.landed += e.Room()
+		e.sender.payer.landed += int32(e.Room())
 		p.orders.waste.fly(e, 0, true)
 		p.cuts.notePaid(e)
 	} else if e.stage == inRun {
