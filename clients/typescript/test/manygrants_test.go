@@ -37,7 +37,8 @@ func holdMany(t *testing.T, net *devnettest.Net, wallet, count int) {
 			continue
 		}
 		devnettest.Eventually(t, "the holds become final", func() bool {
-			answer := must.Get(http.Post(net.URLs[0]+"/v1/transactions", api.TransactionsType, bytes.NewReader(body)))
+			answer, err := http.Post(net.URLs[0]+"/v1/transactions", api.TransactionsType, bytes.NewReader(body))
+			must.Pass(t, err)
 			must.Pass(t, answer.Body.Close())
 			time.Sleep(time.Second)
 			return must.Get(must.Get(nodes.Records(net.Context, payer.Signer.Public())).Reserved()) == uint64(i+1)

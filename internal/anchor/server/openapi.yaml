@@ -755,6 +755,7 @@ components:
         deposit: {type: string}
         amount: {type: string, pattern: "^[0-9]+$"}
         earlier: {type: boolean}
+        more: {type: boolean}
     Payout:
       type: object
       required: [id, amount]
@@ -795,6 +796,7 @@ components:
         supply: {$ref: "#/components/schemas/Supply"}
         trie: {$ref: "#/components/schemas/Sum"}
         parts: {nullable: true, type: array, items: {$ref: "#/components/schemas/trie.Proof"}}
+        page: {type: array, items: {$ref: "#/components/schemas/trie.Proof"}}
     Proposal:
       type: object
       required: [id, number, prev, log, set, notice_ms, time, approved_by, approved_stake, total_stake]

@@ -244,8 +244,8 @@ paths:
     get:
       operationId: getWorth
       summary: The evidence for an account's final balance, settings, grants and holds
-      description: A node answers it even while it is not ready. 409 `no_proof` if the final ledger has no such account.
-      parameters: [{$ref: "#/components/parameters/Address"}]
+      description: A node answers it even while it is not ready. 409 `no_proof` if the final ledger has no such account, and 413 if it needs pages.
+      parameters: [{$ref: "#/components/parameters/Address"}, {$ref: "#/components/parameters/PageOfGrants"}]
       responses:
         "200":
           description: With `to` and `warrant` added, the body for the anchor's `POST /v1/payouts/claims`.
@@ -307,8 +307,8 @@ paths:
     get:
       operationId: getGrants
       summary: All of an account's grants, with an anchored proof of those and of its holds
-      description: 413 if they take over 2 MiB.
-      parameters: [{$ref: "#/components/parameters/Address"}]
+      description: 413 if they take over 2 MiB, and no page is asked for.
+      parameters: [{$ref: "#/components/parameters/Address"}, {$ref: "#/components/parameters/PageOfGrants"}]
       responses:
         "200":
           description: The records.
@@ -1080,6 +1080,11 @@ components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer, description: "A key from the node's operator gives a caller its own share. A node that needs one answers 401 `unauthorized`."}
   parameters:
+    PageOfGrants:
+      name: page
+      in: query
+      description: "`first`, or the last key of the page before, in hex and without the account's index. A list of grants gives that as `next`."
+      schema: {type: string}
     Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
     WithProof: {name: proof, in: query, description: Adds the proof to the receipt of one transaction that is committed or final., schema: {type: boolean, default: false}}
     Rows: {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
@@ -1353,6 +1358,7 @@ components:
       properties:
         since: {type: integer, format: int64, description: "The batch's second, which is the `since` for a transaction that is signed on this proof."}
         cutover: {type: integer, format: int64, description: "What a lasting order must name, or 4294967295 if the account must migrate first."}
+        next: {type: string, description: "The `page` to ask for next, if this is a page of grants and not the last."}
         controller: {$ref: "#/components/schemas/Keyholders"}
         orders:
           type: array
@@ -1395,17 +1401,17 @@ components:
         rules: {$ref: "#/components/schemas/Hex32"}
         supply: {$ref: "#/components/schemas/Supply"}
         trie: {$ref: "#/components/schemas/TrieSum"}
-        parts:
+        parts: {type: array, items: {$ref: "#/components/schemas/TriePart"}}
+        page: {type: array, description: "Parts that lie side by side, if a page was asked for.", items: {$ref: "#/components/schemas/TriePart"}}
+    TriePart:
+      type: object
+      required: [prefix, records]
+      properties:
+        prefix: {type: string}
+        records: {type: string}
+        path:
           type: array
-          items:
-            type: object
-            required: [prefix, records]
-            properties:
-              prefix: {type: string}
-              records: {type: string}
-              path:
-                type: array
-                items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
+          items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
     TrieSum: {type: object, required: [hash, bytes], properties: {hash: {$ref: "#/components/schemas/Hex32"}, bytes: {type: integer, format: int64}}}
     OrderKey: {type: object, required: [series, number], properties: {series: {type: integer}, number: {type: integer, format: int64}}}
     Keyholders:

@@ -35,7 +35,9 @@ func TestThePagesOfAClaimCountEachHoldOnce(t *testing.T) {
 	c.Commit(c.Payer(3).Payroll("open", c.Now.Seconds(), slices.Repeat([]tx.Transfer{{To: stranger, Amount: 1}}, tx.MaxOperations+7))[0].Handle())
 	c.Finalize(c.Head().Height)
 	owner, want := c.Wallets[3], 3*uint64(holds+1)+7
-	worth := must.Get(tx.GatherWorth(func(at tx.Cursor) (*tx.Worth, error) { return c.Store.ProveWorth(owner.Public(), trie.MaxProofBytes, &at) }))
+	worth := must.Get(tx.GatherWorth(func(at tx.Cursor) (*tx.Worth, error) {
+		return c.Store.ProveWorth(owner.Public(), trie.MaxProofBytes, &at)
+	}))
 	view, sum, err := worth.Verify()
 	if err != nil || sum != view.Account.Balance+want || len(worth.Pages) != 2 {
 		t.Fatalf("with %d more pages it is worth %d: %v", len(worth.Pages), sum, err)
