@@ -48,17 +48,17 @@ func TestAClosedChainProvesAnAccountWithAnyNumberOfHolds(t *testing.T) {
 	for i := range all {
 		all[i] = payer.One(payer.Envelope(fmt.Sprint("hold-", i), now.Seconds()), tx.Step{Grant: &hold}).Handle()
 	}
-	last := h.Genesis.Header()
+	first, _, _ := books.Head(payer.Signer.Public())
+	last, fee := h.Genesis.Header(), books.HeadRules().Fee
 	for some := range slices.Chunk(all, 4000) {
 		last.Height, last.Tip = last.Height+1, must.Get(books.Build(last.Tip, now, some, rules.MaxBatch)).Header.Ref()
 	}
-	left, _, _ := books.Head(payer.Signer.Public())
 	must.Pass(t, books.Close())
 
 	proved := map[chain.Key]*tx.Worth{}
 	must.Pass(t, ProveWorths(h, last, nil, func(w *tx.Worth) error { proved[w.Account] = w; return nil }))
 	large := proved[payer.Signer.Public()]
-	if _, sum, err := large.Verify(); len(proved) < wallets || len(large.Pages) == 0 || err != nil || sum != left.Balance+holds*hold.Amount {
+	if _, sum, err := large.Verify(); len(proved) < wallets || len(large.Pages) == 0 || err != nil || sum != first.Balance-holds*fee {
 		t.Errorf("%d of %d wallets have a proof, and the large one's shows %d: %v", len(proved), wallets, sum, err)
 	}
 }
