@@ -75,5 +75,5 @@ func (s *State) makeCensus(chainID chain.Hash, fork chain.Fork, now chain.Moment
 	head := &chain.Replay{Fees: s.Book().Rules().Fees(), Arrears: chain.Arrears{Fork: fork, Last: now}}
 	change, err := s.takeCensus(head)
 	body := head.Entries()
-	return &Replayed{Body: body, IDs: (&chain.Batch{Body: body}).IDs(chainID), Change: change, Advances: true}, err
+	return &Replayed{Filling: Filling{Body: body, IDs: (&chain.Batch{Body: body}).IDs(chainID)}, Change: change, Advances: true}, err
 }

@@ -9,7 +9,6 @@ import (
 	"harbor.example/kestrel/internal/base/hugepages"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/tx"
 )
 
 // ErrStale means that a draft has ended, or that the head is not at its parent.
@@ -27,12 +26,7 @@ type Draft struct {
 	execution *ledger.Execution
 	sealer    chain.Sealer
 	record    *reclog.Ahead
-	body      []byte
-	ids       []chain.Hash
-	// transactions are those that have entered.
-	transactions []*tx.Signed
-	// unhashed are the entries whose IDs the present Append has yet to fill in.
-	unhashed []int
+	filling   ledger.Filling
 	// room is what has entered takes of the limit.
 	room int
 	// caughtUp counts the payments that the sealer and the record have been shown.
@@ -84,7 +78,7 @@ func (r *runningDraft) become(d *Draft) {
 }
 
 // Len returns the number of entries.
-func (d *Draft) Len() int { return len(d.ids) }
+func (d *Draft) Len() int { return len(d.filling.IDs) }
 
 // A Serving is a lot for a draft, and what came of it.
 type Serving struct {
@@ -133,14 +127,14 @@ func (d *Draft) Append(servings ...*Serving) error {
 			}
 			return d.room < d.limit
 		})
-		d.hashEntries()
+		d.filling.Hash(d.store.chainID)
 	})
 	return nil
 }
 
 // catchUpBeside has other cores hash and write the payments that have entered so far, while it does some work.
 func (d *Draft) catchUpBeside(work func()) {
-	body, ids, newest := d.body, d.ids, d.number == d.store.newestDraft
+	body, ids, newest := d.filling.Body, d.filling.IDs, d.number == d.store.newestDraft
 	large := len(ids)-d.caughtUp >= leastBeside
 	d.caughtUp = len(ids)
 	cores.Beside(large, work, func() {
@@ -156,14 +150,14 @@ func (d *Draft) catchUpBeside(work func()) {
 // reserve expects a batch a little larger than its parent, so that the body is seldom copied.
 func (d *Draft) reserve(more int) {
 	need := min(d.Len()+more, d.limit)
-	if need <= cap(d.ids) {
+	if need <= cap(d.filling.IDs) {
 		return
 	}
-	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
-	if need*chain.EntrySize > cap(d.body) {
-		d.body = append(d.store.spares.take(room*chain.EntrySize), d.body...)
+	room := min(max(need, 2*cap(d.filling.IDs), int(d.parent.Count)*9/8), d.limit)
+	if need*chain.EntrySize > cap(d.filling.Body) {
+		d.filling.Body = append(d.store.spares.take(room*chain.EntrySize), d.filling.Body...)
 	}
-	d.ids = append(hugepages.Make[chain.Hash](0, cap(d.body)/chain.EntrySize), d.ids...)
+	d.filling.IDs = append(hugepages.Make[chain.Hash](0, cap(d.filling.Body)/chain.EntrySize), d.filling.IDs...)
 }
 
 func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
@@ -175,41 +169,7 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 		d.since = max(d.since, p.Since())
 	}
 	d.room += p.Room()
-	if p.Attached == nil {
-		d.body, d.ids = chain.AppendEntry(d.body, p, result), append(d.ids, *id)
-		return
-	}
-	t := tx.Of(p)
-	d.body, d.ids = t.AppendUnbound(d.body, d.execution.Effect()), append(d.ids, t.ID())
-	for range t.Entries() - 1 {
-		d.unhashed, d.ids = append(d.unhashed, d.Len()), append(d.ids, chain.Hash{})
-	}
-	d.transactions = append(d.transactions, t)
-}
-
-// hashEntries binds transactions' entries and fills in their IDs. Many together use all the lanes and cores, and one transaction's would use neither.
-func (d *Draft) hashEntries() {
-	const inCache = 128
-	cores.Split(len(d.unhashed), func(from, to int) {
-		for some := range slices.Chunk(d.unhashed[from:to], inCache) {
-			tx.Bind(d.body, some)
-			chain.FillEntryIDs(d.ids, d.store.chainID, d.body, some)
-		}
-	})
-	d.unhashed = d.unhashed[:0]
-}
-
-// attached copies the transactions' bytes only once, since a list that grew would copy them five times.
-func (d *Draft) attached() (all []byte) {
-	size := 0
-	for _, t := range d.transactions {
-		size += chain.AttachedSize(t.Bytes())
-	}
-	all = slices.Grow(all, size)
-	for _, t := range d.transactions {
-		all = chain.Attach(all, t.Bytes())
-	}
-	return all
+	d.filling.Add(d.execution, p, id, result)
 }
 
 // Abandon ends the draft, and lets the next one reuse its memory.
@@ -239,15 +199,15 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	var preview *ledger.Preview
 	var attached []byte
 	d.catchUpBeside(func() {
-		cores.Beside(len(d.transactions) >= leastBeside, func() {
+		cores.Beside(len(d.filling.Transactions) >= leastBeside, func() {
 			change, d.execution = d.execution.End(at), nil
 			preview = d.store.head.Load().Preview(change)
-		}, func() { attached = d.attached() })
+		}, func() { attached = d.filling.Attached() })
 	})
-	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length
-		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
+	if cap(d.filling.IDs) > 3*len(d.filling.IDs) { // callers count a batch's memory by its length
+		d.filling.Body, d.filling.IDs = slices.Clone(d.filling.Body), slices.Clone(d.filling.IDs)
 	}
-	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
+	batch := d.sealer.Seal(d.ref, at, d.filling.Body, d.filling.IDs, preview.Root)
 	batch.Attached = attached
 	if !d.store.has(batch.Header.ID()) {
 		written, err := d.store.batches.write(batch, d.record)
@@ -273,15 +233,15 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 		return nil, settled(d.ref)
 	}
 	again.reserve(d.Len())
-	entered, transactions := chain.Batch{Body: d.body}, d.transactions
+	entered, transactions := chain.Batch{Body: d.filling.Body}, d.filling.Transactions
 	var lot ledger.Lot
-	for i, id := range d.ids {
+	for i, id := range d.filling.IDs {
 		if p := entered.Payment(i); p.IsLead() {
 			lot.Payments, lot.IDs, transactions = append(lot.Payments, transactions[0].Handle()), append(lot.IDs, id), transactions[1:]
 		} else if p.Signed() {
 			lot.Payments, lot.IDs = append(lot.Payments, p), append(lot.IDs, id)
 		}
-		if lot.Len() < redoneAtOnce && i < len(d.ids)-1 {
+		if lot.Len() < redoneAtOnce && i < len(d.filling.IDs)-1 {
 			continue
 		}
 		if err := again.Append(&Serving{Lot: lot}); err != nil {

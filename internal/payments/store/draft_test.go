@@ -22,7 +22,7 @@ func (w *world) appendAll(t *testing.T, b *Store, d *Draft, candidates []chain.P
 		served := &Serving{Lot: ledger.NewLot(b.chainID, run, places)}
 		must.Pass(t, d.Append(served))
 		for i := d.Len() - served.Entered; i < d.Len(); i++ {
-			entered = append(entered, chain.DecodePayment(d.body[i*chain.EntrySize:]))
+			entered = append(entered, chain.DecodePayment(d.filling.Body[i*chain.EntrySize:]))
 		}
 		between()
 	}

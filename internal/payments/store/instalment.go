@@ -172,15 +172,17 @@ func (b *Store) BuildPlainReplay(parent chain.BatchRef, at chain.Time, limit int
 
 func (b *Store) saveReplayed(parent chain.BatchRef, at chain.Time, r *ledger.Replayed) (*chain.Batch, error) {
 	var preview *ledger.Preview
+	var attached []byte
 	sealer, record, large := new(chain.Sealer), b.batches.newRecord(), len(r.IDs) >= leastBeside
 	cores.Beside(large, func() {
+		attached = r.Attached()
 		b.batches.isolateIfLarge(r.Body)
 		record.Grow(r.Body)
 	}, func() {
 		cores.Beside(large, func() { sealer.Absorb(r.Body, r.IDs) }, func() { preview = b.head.Load().Preview(r.Change) })
 	})
 	batch := sealer.Seal(parent, at, r.Body, r.IDs, preview.Root)
-	batch.Attached = r.Attached
+	batch.Attached = attached
 	if !b.has(batch.Header.ID()) {
 		written, err := b.batches.write(batch, record)
 		if err == nil {
