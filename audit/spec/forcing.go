@@ -56,6 +56,9 @@ func (l *Ledger) force(rules Rules, entry Result, m Movement, stale bool, second
 	record, fee := l.RecordOf(KindOrder, f.Order), rules.Fee+rules.OpeningFee
 	stamped := f.HeedsStamp && l.Table.has(f.Order, max(l.Table.Floor, second-min(second, day))+1)
 	pays := exists && !stale && !stamped && (!f.NoPast || l.Cutover(f.From) == 0) && f.Controller == f.From && l.Records[record] == nil && fee <= f.MaxFee && payer.Balance >= fee && payer.Balance-fee >= entry.Amount
+	if stale && f.HeedsStamp {
+		l.Credit(entry.To, 0)
+	}
 	switch {
 	case !entry.Paid && !entry.Opened && (!pays || f.Yields):
 		return nil

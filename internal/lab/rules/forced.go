@@ -19,6 +19,9 @@ func (l *Transactions) Force(w World, r chain.LedgerRules, entry *chain.Payment,
 	_, ended := l.Orders[IDOf(entry.From, f.Order)]
 	ended = ended || f.HeedsStamp && w.Stamped(IDOf(entry.From, f.Order), second) || f.NoPast && l.Cutover(entry.From, account) != 0
 	pays := exists && !ended && !entry.IsStale() && controller == f.Controller && fee <= f.MaxFee && account.Balance >= fee && account.Balance-fee >= entry.Amount
+	if entry.IsStale() && f.HeedsStamp {
+		w.Open(entry.To)
+	}
 	switch {
 	case result == chain.Failed && (!pays || (f.Yields && mayYield)):
 		return 0, nil

@@ -18,6 +18,9 @@ func (m *moving) force(entry *chain.Payment) chain.Result {
 	exit, _ := m.lookUp(entry.To)
 	fee, record := rules.Charge(result), tx.RecordKey(uint32(payer), tx.KindOrder, f.Order)
 	settings := tx.ReadSettings(m.records.get(tx.RecordKey(uint32(payer), tx.KindSettings, chain.OrderKey{})))
+	if entry.IsStale() && f.HeedsStamp && m.size() < mostOpened {
+		m.credit(entry.To, 0) // it may have opened the exit for revoked withdrawals, which paid no fee for that
+	}
 	switch cost, fits := add(entry.Amount, fee); {
 	case entry.IsStale(), f.Yields && m.Owed().any(): // or it would beat the payments that a reset has revoked
 		return chain.Failed

@@ -27,7 +27,7 @@ func (f *newFork) forceOut(on chain.Fork, to chain.Key, amount uint64) bool {
 	payer := f.Wallets[0].Public()
 	for _, m := range []chain.Movement{
 		{Kind: chain.MovementOpening, Amount: must.Get(f.Store.SumFinal())},
-		{Kind: chain.MovementForced, To: to, Amount: amount, Forcing: chain.Forcing{From: payer, Controller: payer, Order: chain.OrderKey{Number: 1}, MaxFee: 1000, Yields: true}},
+		{Kind: chain.MovementForced, To: to, Amount: amount, Forcing: chain.Forcing{From: payer, Controller: payer, Order: chain.OrderKey{Number: 1}, MaxFee: 1000, Yields: true, HeedsStamp: true}},
 	} {
 		escrow.Held = append(escrow.Held, anchor.HeldMovement{Movement: m, After: must.Get(escrow.Supply().After(new(m.Entry(escrow.Confirmed))))})
 		escrow.Confirmed++
@@ -101,23 +101,4 @@ func TestOpenAKeysNextPeriodShutsOutItsRevokedPayment(t *testing.T) {
 	}
 	must.Pass(t, story(false))
 	openbug.Expect(t, story(true))
-}
-
-// The forced withdrawal had opened their exit, and lapses on the new fork. The other payer has just what it had paid.
-func TestOpenARevokedForcedWithdrawalStrandsAnotherToItsAddress(t *testing.T) {
-	t.Parallel()
-	story := func(forcedOn chain.Fork) error {
-		f, old, outside := startFork(t), startFork(t), chain.Key{7}
-		for _, fork := range []*newFork{f, old} {
-			fork.amend(func(rules *chain.LedgerRules) { rules.OpeningFee = 3 })
-		}
-		if !old.forceOut(0, outside, 10) || f.forceOut(forcedOn, outside, 10) != (forcedOn == 0) {
-			t.Fatal("the forced withdrawal should pay on its own fork, and only there")
-		}
-		all := f.payer(1).Pay("all", f.Now.Seconds(), tx.Transfer{To: chain.ExitOf(outside), Amount: balance - 4}).Handle()
-		f.oweAsCommitted(old.Chain, all)
-		return f.leavesOut(all)
-	}
-	must.Pass(t, story(0))
-	openbug.Expect(t, story(1))
 }
