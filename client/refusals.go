@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/tx"
 )
 
@@ -35,6 +36,15 @@ func (s *subject) isSpent(err error) bool {
 
 // explainRefusal leaves a *Refusal in an error only if nothing was signed, since a node may keep what it claims to refuse.
 func explainRefusal(err error, signed bool) error {
+	explained := explainCause(err, signed)
+	if disputed, is := errors.AsType[nodes.Disputed](err); is && !errors.As(explained, new(nodes.Disputed)) {
+		disputed.Cause = explained
+		return disputed
+	}
+	return explained
+}
+
+func explainCause(err error, signed bool) error {
 	refusal, refused := errors.AsType[*Refusal](err)
 	switch {
 	case !refused:

@@ -115,15 +115,38 @@ func (f Failures) Error() string {
 	return strings.Join(lines, "\n")
 }
 
-// Commonest returns a refusal with the code that most of them have.
-func Commonest(refusals []error) (best error) {
-	counts, most := map[api.Code]int{}, 0
+// Commonest returns a refusal with the cause that most of them have. Its text has the other causes too, since that one may be a liar's.
+func Commonest(refusals []error) error {
+	var byCause [][]error
 	for _, err := range refusals {
-		refusal, _ := errors.AsType[*api.Error](err)
-		counts[refusal.Code]++
-		if counts[refusal.Code] > most {
-			best, most = err, counts[refusal.Code]
+		if i := slices.IndexFunc(byCause, func(alike []error) bool { return haveOneCause(alike[0], err) }); i >= 0 {
+			byCause[i] = append(byCause[i], err)
+		} else {
+			byCause = append(byCause, []error{err})
 		}
 	}
-	return best
+	slices.SortStableFunc(byCause, func(a, b []error) int { return len(b) - len(a) })
+	if len(byCause) == 1 {
+		return refusals[0]
+	}
+	disputed := Disputed{Cause: byCause[0][0]}
+	for _, others := range byCause[1:] {
+		disputed.Others += "; another node says: " + others[0].Error()
+	}
+	return disputed
+}
+
+// A Disputed refusal is one for which other nodes give other causes.
+type Disputed struct {
+	Cause  error
+	Others string
+}
+
+func (d Disputed) Error() string { return d.Cause.Error() + d.Others }
+func (d Disputed) Unwrap() error { return d.Cause }
+
+func haveOneCause(a, b error) bool {
+	one, _ := errors.AsType[*api.Error](a)
+	other, _ := errors.AsType[*api.Error](b)
+	return one.Code == other.Code && one.Refusal == other.Refusal
 }

@@ -3,8 +3,21 @@
 import { glance } from "./accounts.js";
 import { refuseAliases } from "./aliases.js";
 import { type Chain, type Floor, floorNow } from "./chain.js";
-import { Ended, ensure, hasCode, Lasting, NeedsArchive, NoFunds, NoGrant, Refusal, Unknown, Unsettled } from "./errors.js";
+import {
+  Ended,
+  ensure,
+  hasCode,
+  Lasting,
+  messageOf,
+  NeedsArchive,
+  NoFunds,
+  NoGrant,
+  Refusal,
+  Unknown,
+  Unsettled,
+} from "./errors.js";
 import { retry, type Visit } from "./failover.js";
+import { Gap, RevokedGap } from "./gap.js";
 import { orGiveUp } from "./http.js";
 import { orderLifeSeconds } from "./kinds.js";
 import { type Look, look, proveRecords, type Question, routeOfGrants } from "./look.js";
@@ -61,6 +74,7 @@ export class Errand {
   /** The latest signing, which all nodes get until one says that it can't enter. */
   #signing: { hash: Hex; maxFee: bigint; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
   #sent = false;
+  #gap: Gap | undefined;
   #latest: Look | undefined;
   /** Some node has no final account of the payer, which may never have been paid. */
   #lacksAccount = false;
@@ -202,6 +216,7 @@ export class Errand {
         if (entry && !name.spellings)
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
       } catch (error) {
+        if (error instanceof RevokedGap) await this.#closeGap(visit, task, error);
         if (!(error instanceof Refusal)) throw error;
         const hasRisen = error.refusal === "max_fee" && task.maxFee === undefined && !task.approved;
         const isSpent = ["order_closed", "expired"].includes(error.code) || spending.includes(error.refusal) || hasRisen;
@@ -210,6 +225,16 @@ export class Errand {
         lastWord = error.message;
       }
     }
+  }
+
+  /** Only the account's own key has nonces. The revoked payments then pay, so that key must migrate. */
+  async #closeGap(visit: Visit, { keys }: Task, said: RevokedGap): Promise<void> {
+    const own = keys.filter((key) => "address" in key).find(({ address }) => address === this.question.name.payer);
+    if (own && this.#latest) this.#gap ??= new Gap(this.chain, own, this.#latest.records.second);
+    // A node that refuses a void has said nothing of the order.
+    await this.#gap
+      ?.close(visit, said)
+      .catch((error: unknown) => Promise.reject(new Error(`${said.message}: ${messageOf(error)}`)));
   }
 
   /** Others can't tell a later since from a repeat. An earlier one is as safe, and only shortens the signing's life. */

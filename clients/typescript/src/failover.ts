@@ -179,9 +179,12 @@ export class Nodes {
     const sharing = (refusal: Refusal) => firm.filter((e) => e.code === refusal.code && e.refusal === refusal.refusal).length;
     const [commonest] = firm.toSorted((a, b) => sharing(b) - sharing(a));
     const refusers = this.all.filter((node) => firm.some((refusal) => refusal === failures.get(node)));
-    if (commonest && this.enough(refusers)) return commonest;
-
     const lines = linesOf(failures);
+    if (commonest && this.enough(refusers)) {
+      // It may be a liar's.
+      if (sharing(commonest) < firm.length) commonest.message += `; but the nodes differ:\n${lines}`;
+      return commonest;
+    }
     const [any] = refusals;
     if (!any || refusals.length - firm.length < this.all.length) return new Error(lines);
     const [fullest] = refusals.filter((e) => !stranger.includes(e.code)).sort((a, b) => Number(a.firstHeight - b.firstHeight));

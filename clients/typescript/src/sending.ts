@@ -6,6 +6,7 @@ import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, Refusal } from "./errors.js";
 import type { Visit } from "./failover.js";
+import { RevokedGap } from "./gap.js";
 import type { Proven } from "./proof.js";
 import { checkProof, type Firmness, holdOf } from "./receipts.js";
 import { Anything, type Hex, list, NodeError, Proof, Receipt, Uint } from "./shapes.js";
@@ -23,9 +24,10 @@ const mostStepsWaiting = 64;
 const waitFor = (want: Firmness) => `?wait=${want}&timeout=${stayMs}ms`;
 
 /** Throws unless a node's receipt says that a transaction has entered. */
-function checkEntered({ status, reason }: Receipt): void {
+function checkEntered({ status, reason, gap }: Receipt): void {
   const word = `it says ${status}${reason ? `, ${reason}` : ""}`;
   if (status === "dropped") throw new Refusal("order_closed", word);
+  if (reason === "revoked_gap" && gap) throw new RevokedGap(gap);
   ensure(status === "final" || status === "committed", word);
 }
 

@@ -177,6 +177,7 @@ export const Receipt = v.object({
   fork: v.optional(Uint),
   reason: v.optional(v.string()),
   waits_for_nonce: v.optional(Uint),
+  gap: v.optional(Uint),
 });
 export type Receipt = v.InferOutput<typeof Receipt>;
 

@@ -194,6 +194,10 @@ func TestPaying(t *testing.T) {
 		const pay = `wallet.pay({key: "a", to: bob, amount: 1n}, "final", options)`
 		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(pay, "(?s)bad_signature.*Failed to fetch")
 		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url).wantError(`((options) => `+pay+`)({})`, "Unsettled", "bad_signature")
+		other := newLiar(t, net.URLs[1], refusingAs("bad_request")).url
+		for _, code := range []string{"bad_signature", "bad_request"} {
+			site.connect(t, net, 6, liar(refusing), other).wantError(`((options) => `+pay+`)({})`, "Unsettled", code)
+		}
 	})
 
 	run("a lying node", func(t *testing.T) {

@@ -77,13 +77,17 @@ func inflating(w http.ResponseWriter, r *http.Request, truth func(string) string
 	say(w, figures.ReplaceAllString(truth(r.URL.RequestURI()), "${1}77"))
 }
 
-func refusing(w http.ResponseWriter, r *http.Request, truth func(string) string) {
-	if r.Method == http.MethodGet {
-		say(w, truth(r.URL.RequestURI()))
-		return
+var refusing = refusingAs("bad_signature")
+
+func refusingAs(code string) lie {
+	return func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+		if r.Method == http.MethodGet {
+			say(w, truth(r.URL.RequestURI()))
+			return
+		}
+		w.WriteHeader(http.StatusBadRequest)
+		say(w, `{"error":{"code":"`+code+`","message":"no"}}`)
 	}
-	w.WriteHeader(http.StatusBadRequest)
-	say(w, `{"error":{"code":"bad_signature","message":"no"}}`)
 }
 
 // callingExpired gives no proof of that, not even the account's, which has the anchored time.
