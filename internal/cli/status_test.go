@@ -16,7 +16,7 @@ import (
 // An honest cluster never signs twice, so a stand-in node serves the evidence.
 func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	liar, at := chain.Key{7}, chain.Position{Fork: 1, Height: 9, Step: chain.Prevote}
-	overview := httpapi.Overview{ChainID: chain.Hash{1}, Name: "x\x1b[2J", Evidence: 1, NewEvidence: true, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
+	overview := httpapi.Overview{ChainID: chain.Hash{1}, Name: "x\x1b[2J", Evidence: 1, NewEvidence: true, Status: replica.Status{Fork: 4, Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
 	overview.Warnings = overview.Warn()
 	answers := map[string]any{
 		"/v1/overview": overview,
@@ -35,7 +35,7 @@ func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	defer node.Close()
 	s := shell{t: t, dir: t.TempDir()}
 	out := s.says("status --node "+node.URL, "WARNING: A validator has signed twice", liar.String()+" at fork 1 height 9 round 0 prevote", "30 of 800",
-		"before 1970-01-01T00:00:01Z: fork 0 to 1",
+		"resets 4", "before 1970-01-01T00:00:01Z: fork 0 to 1",
 		"stake 400 of 500; 66 more can fail not voting 070000000000, stake 100, linked, last voted at height 8 uptime 070000000000, 75.0% of 1m0s blocks")
 	if strings.Contains(out, "\x1b") {
 		t.Errorf("the node's text reached the terminal raw: %q", out)

@@ -52,7 +52,7 @@ func (r *statusReport) print() error {
 		rows.add("carry", fmt.Sprintf("%d of %d orphaned batches", max(carry.Tip, carry.From)-carry.From, max(carry.Target, carry.Tip, carry.From)-carry.From))
 	}
 	addRuleChanges(rows, r.Rules, o)
-	rows.add("resets", len(r.Resets))
+	rows.add("resets", o.Fork) // a node lists only those that it has a record of
 	for _, reset := range r.Resets[max(0, len(r.Resets)-shownLast):] {
 		when, verb := clockTime(reset.Time), "rolling back"
 		if reset.Partial { // the time is when this node learned of it, which may be days later
