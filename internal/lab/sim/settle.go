@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/rules"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 const (
@@ -99,13 +101,16 @@ func (w *world) followExcused() (followed []*payment) {
 	}
 }
 
-// demandReports has some honest node say that each of the payments which never entered was dropped.
+// demandReports has some honest node say that each of the payments which never entered was dropped, or that it has since pruned the reason.
 func (w *world) demandReports(followed []*payment) {
 	tip := w.model.batch(w.model.head().Tip.ID)
 	for _, pay := range followed {
 		reports := func(n *node) bool {
-			receipt, known := n.process.askReceipt(pay)
-			return known && receipt.Status == chain.StatusDropped
+			if receipt, known := n.process.askReceipt(pay); known {
+				return receipt.Status == chain.StatusDropped
+			}
+			_, err := n.process.history.Receipt(pay.id)
+			return errors.Is(err, history.ErrGone)
 		}
 		if _, entered := pay.placeIn(tip); !entered && !slices.ContainsFunc(w.nodesWhere((*node).honest), reports) {
 			w.fail(checkSettlement, "payment %s waited until it could enter no more, and no node says so", short(pay.id))
