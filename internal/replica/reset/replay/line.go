@@ -18,6 +18,8 @@ type line struct {
 	whole   bool
 	// anchored is the number of the last batch that the fork's reset kept.
 	anchored uint64
+	// storedFrom is 0, or the number from which the disk had the chain's batches before them.
+	storedFrom uint64
 }
 
 // first returns the number of the first of its batches.

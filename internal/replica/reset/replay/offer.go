@@ -50,9 +50,38 @@ func (o *Offer) isBusy() bool { return o.sure && (o.owes() || o.view.Now.Sub(o.b
 // A peer that restarts may have no other source.
 func (o *Offer) Serves() wire.Span {
 	if o.unread == (span{}) && o.isBusy() {
-		return wire.Span(o.count().held)
+		return wire.Span(o.withCarried(o.count().held))
 	}
 	return wire.Span(o.unread)
+}
+
+// withCarried adds the batches of this node's own chain that the arrears take for holes. Voters that have pruned them can't tell.
+func (o *Offer) withCarried(held span) span {
+	for _, l := range o.lines {
+		a := o.arrearsOf(l)
+		if a == nil || !l.whole || len(l.batches) == 0 || a.FirstOwed(a.From) >= min(l.first(), a.Passed) {
+			continue
+		}
+		if l.storedFrom == 0 {
+			l.storedFrom = o.storedFrom(l.batches[0].header, a.From)
+		}
+		if first := a.FirstOwed(l.storedFrom); first < l.first() {
+			held = held.with(first).with(l.first() - 1)
+		}
+	}
+	return held
+}
+
+// storedFrom returns the number from which the disk has all of a batch's ancestors, and looks no further back than another.
+func (o *Offer) storedFrom(header chain.BatchHeader, earliest uint64) uint64 {
+	for header.Seq > earliest {
+		parent, _ := o.view.Batches.Find(header.Parent)
+		if !parent.Stored {
+			break
+		}
+		header = parent.Header
+	}
+	return header.Seq
 }
 
 // Reads returns the orphans with which this node could check an instalment.

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/reset/view"
 	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
 )
 
@@ -24,5 +25,24 @@ func TestAFetchedOrphanIsServedWhileItsPaymentWaits(t *testing.T) {
 	r.owe(headers, func(a *chain.Arrears) { a.Next = a.Tip.Seq + 1 })
 	if r.Wait(2 * serveOn); r.Offer.Serves() != (wire.Span{}) || r.Offer.Body(headers[0].ID()) != nil {
 		t.Errorf("once it is settled, the node serves %v", r.Offer.Serves())
+	}
+}
+
+// The arrears may begin before the first orphan. Voters whose history is shorter take those batches for a hole, which orders wait behind.
+func TestACarriedBatchIsServedOnceTheArrearsTakeItForAHole(t *testing.T) {
+	r := newRig(t)
+	headers, cert := r.RunWith(4, 4, 1)
+	r.Learn(headers, true)
+	for _, carried := range headers[:2] {
+		r.Known[carried.ID()] = view.Batch{Header: carried, Stored: true, Published: true}
+	}
+	r.keep(cert)
+	first, last := headers[2].Seq, headers[3].Seq
+	if r.owe(headers, pausing); r.Offer.Serves() != (wire.Span{From: first, To: last}) {
+		t.Errorf("at first the node serves %v", r.Offer.Serves())
+	}
+	r.owe(headers, func(a *chain.Arrears) { a.Passed = first; a.Settle(last+1, nil) })
+	if r.Offer.Serves() != (wire.Span{From: headers[0].Seq, To: last}) {
+		t.Errorf("once they are passed, the node serves %v", r.Offer.Serves())
 	}
 }
