@@ -74,6 +74,24 @@ func TestOpenARevokedTransactionThatIsPostedAgainPaysTheNewFee(t *testing.T) {
 	openbug.Expect(t, wrong)
 }
 
+// The employer's first payment has expired, and nobody voids its nonce.
+func TestOpenAGapHoldsUpItsPayeesRevokedPayments(t *testing.T) {
+	t.Parallel()
+	f := startFork(t)
+	wage, rent, next := f.pay(0, 1, 901, 1), f.pay(1, 2, balance+900, 0), f.pay(1, 2, 5, 1)
+	f.owe(paid(wage), paid(rent), paid(next))
+	f.replay(3)
+	f.skip(50 * time.Minute)
+	var wrong error
+	if f.replay(3); f.outcomeOf(next) == waits {
+		wrong = errors.New("a covered payment has waited for 50 minutes")
+	}
+	f.fresh(f.pay(3, 1, 1000, 0))
+	f.replay(1)
+	f.want(pays, rent, next)
+	openbug.Expect(t, wrong)
+}
+
 // Each bill is within its own period's limit.
 func TestOpenAKeysNextPeriodShutsOutItsRevokedPayment(t *testing.T) {
 	t.Parallel()
