@@ -21,7 +21,7 @@ We went through the last open losses one by one. Those with a fix have files in 
 | Charge the revoked payment to no period | A hostile old set and the grant's key could certify any number, so the limit would be gone. |
 | Let it overdraw the new period, and carry the excess on | A key that spent the earlier limit on both forks would get both. That takes an owner's money to save a payment which can be signed again. |
 | Keep a period's first payment waiting until the old set is heard | Every covered payment under a grant could wait 20 minutes after a rescue. |
-| Keep the earlier period in the grant's record | This is the right fix. But an ordinary batch does not say its protocol, so stored batches would execute differently, and the last release's wallets read the record's bytes. It needs a new kind of grant. |
+| Keep the earlier period in the grant's record | This is the right fix, and is left to do. An ordinary batch does not say its protocol, so the ledger needs a switch of its own, such as a census that voters demand after a chain's first reset. The longer record must then be read by both libraries, the audit and the last release's wallets. |
 
 **An opening fee for an account that opened after a census.** Only an account that a deposit has opened needs charging again. A note of the indexes that deposits open holds a few hundred runs, and on a chain with a deposit a second they would have to be merged within minutes, which is today's rule. Anything exact is a record for each account. The fee goes to the fee account, and not to the set that lied.
 
