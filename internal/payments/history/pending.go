@@ -50,7 +50,9 @@ func (p *held) payment() chain.Payment {
 
 func (p *held) hasEnded() bool { return p.ended.Load() }
 
-func (p *held) judgingCost() int { return ledger.JudgingCost(&chain.Payment{Attached: p.attached}) }
+func (p *held) judgingCost() int {
+	return ledger.JudgingCost(&chain.Payment{Attached: p.attached, Nonce: p.nonce})
+}
 
 // extra is the room that it takes beyond one place.
 func (p *held) extra() int { return new(chain.Payment{Attached: p.attached}).Room() - 1 }

@@ -17,13 +17,19 @@ func SpenderOf(entry *chain.Payment) chain.Key {
 	return chain.Key(entry.Signature[:]) // tx.ReadPosting would also check the entry's hash
 }
 
-// trieReads is about what a transaction's records cost to read, in plain payments.
-const trieReads = 29
+// These are about what it costs to read the table of orders, and a transaction's records.
+const (
+	tableReads = 3
+	trieReads  = 26
+)
 
-// JudgingCost is about the work of finding a payment's Standing, where a plain one takes 1.
+// JudgingCost is about the work of finding a payment's Standing, where that of a nonce takes 1.
 func JudgingCost(p *chain.Payment) int {
-	if p.Attached == nil {
-		return 1
+	switch {
+	case p.Attached != nil:
+		return p.Room() + tableReads + trieReads
+	case p.Kind().NamesOrder():
+		return 1 + tableReads
 	}
-	return trieReads + p.Room()
+	return 1
 }

@@ -15,7 +15,7 @@ import (
 func BenchmarkThroughAnOwner(b *testing.B) {
 	const count = 1 << 15
 	for _, kind := range []string{"nonce", "order"} {
-		for _, payers := range []int{2, 4096} {
+		for _, payers := range []int{2, 4096, count} {
 			b.Run(fmt.Sprintf("%s/payers=%d", kind, payers), func(b *testing.B) {
 				c := historytest.New(payers, 1_800_000_000_000)
 				p, made := New(c.ChainID, c.Store, 1<<18, time.Second), 0
@@ -34,10 +34,12 @@ func BenchmarkThroughAnOwner(b *testing.B) {
 					p.Own(c.Now, p.Wanted(c.Now, lot, d), d)
 					run := p.Cut(c.Now, 1, count, count, Shares{1, 1})
 					b.StopTimer()
-					if c.Commit(run.Payments...).Len() != count {
+					batch := c.Commit(run.Payments...)
+					if batch.Len() != count {
 						b.Fatal("some did not enter")
 					}
 					b.StartTimer()
+					p.NoteStored(batch)
 					p.Prune(c.Now, c.Now)
 					p.Recall(c.Now, 1)
 				}

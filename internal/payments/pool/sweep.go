@@ -7,7 +7,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hashtable"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // No block costs all that is waiting. A sweep goes by what its batches have touched (touched.go), and by which waiting
@@ -106,7 +105,7 @@ func (p *Pool) sweepOnce(now chain.Time) {
 	if whole {
 		s.share, p.senderRound, p.orders.sweep.round = math.MaxInt32, round{}, round{}
 	} else {
-		p.sweepTouched(s, p.touchedBy(batches), entries)
+		p.sweepTouched(s, batches, broken)
 		p.lookAtBooked(s, s.share/2)
 	}
 	p.senderRound.run(senders, p.senderRound.pace(s, senders, broken, hurry), func(most, budget int) (visited, spent int) {
@@ -121,17 +120,6 @@ func (p *Pool) sweepOnce(now chain.Time) {
 	p.counts.LatelyPaid = max(int(p.handovers.count), p.counts.LatelyPaid/2)
 	p.fitRoom(int(p.handovers.count))
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
-}
-
-func (p *Pool) sweepTouched(s *sweeping, t *touched, entries int) {
-	for some := range slices.Chunk(t.senders, sweptAtOnce) {
-		p.sweepSenders(s.now, some, crowding{})
-	}
-	p.sweepOrders(s, t.entered, func(some []*entry) []ledger.Standing {
-		return slices.Repeat([]ledger.Standing{ledger.Taken}, len(some))
-	}, nil)
-	p.sweepOrders(s, t.orders, p.standingsOf, nil)
-	p.followPayers(s, t.payers, s.share+wokenPerEntry*entries)
 }
 
 func (p *Pool) sweepSenders(now chain.Time, senders []*sender, crowd crowding) (work int) {

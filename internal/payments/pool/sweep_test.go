@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
@@ -168,5 +169,19 @@ func TestWhatEntersByBatchesThatWereNotNotedLeavesAllTheSame(t *testing.T) {
 	}
 	if left := r.pool.Stats().Waiting; left != 4000 {
 		t.Errorf("%d wait, want 4000", left)
+	}
+}
+
+func TestASweepThatComesAfterAResetKeepsWhatThatTookBack(t *testing.T) {
+	r := newBacklogRig(t)
+	waiting, parent := historytest.Backlogs()[2].Make(r.Chain, 2*shortQueue), r.Head().Tip
+	r.take(waiting)
+	r.pool.NoteStored(r.Commit(waiting[:10]...))
+	if !r.pool.FollowHead(r.Now, r.Now) {
+		t.Fatal("the sweep is not left for later")
+	}
+	must.Pass(t, r.Store.MoveTo(parent))
+	if r.pool.Sweep(); r.pool.Stats().Waiting != len(waiting) {
+		t.Errorf("%d wait, want %d", r.pool.Stats().Waiting, len(waiting))
 	}
 }

@@ -64,34 +64,43 @@ func (t *trail) take() (followed []*chain.Batch, broken bool) {
 	return followed, broken
 }
 
-// touched is what some batches have to do with the pool.
+// touched has the senders and payers that some batches are from or to.
 type touched struct {
-	// entered are transactions. Plain orders may have lost their place to a rival instead, so the ledger is asked about those.
-	entered, orders []*entry
-	// These have sent or been paid.
 	senders, payers []*sender
 	seen            map[*sender]bool
+	// entered judges the orders that are in those batches.
+	entered func([]*entry) []ledger.Standing
 }
 
-func (p *Pool) touchedBy(batches []*chain.Batch) *touched {
-	t := &touched{seen: map[*sender]bool{}}
-	entries := make([]chain.Payment, stretch)
+// sweepTouched drops what has entered some batches, and brings their accounts up to the head.
+func (p *Pool) sweepTouched(s *sweeping, batches []*chain.Batch, broken bool) {
+	t, entries := &touched{seen: map[*sender]bool{}}, make([]chain.Payment, stretch)
 	for _, b := range batches {
+		t.entered = func(some []*entry) []ledger.Standing {
+			if broken || p.headAt().Seq < b.Header.Seq { // a reset may have taken the batch back
+				return p.standingsOf(some)
+			}
+			return slices.Repeat([]ledger.Standing{ledger.Taken}, len(some))
+		}
 		ids := b.IDs(p.chainID)
 		for from := 0; from < len(ids); from += stretch {
 			some := entries[:min(stretch, len(ids)-from)]
 			for i := range some {
 				some[i].Decode(b.Body[(from+i)*chain.EntrySize:])
 			}
-			p.touch(t, some, ids[from:])
+			p.touch(s, t, some, ids[from:])
 		}
 	}
-	return t
+	for some := range slices.Chunk(t.senders, sweptAtOnce) {
+		p.sweepSenders(s.now, some, crowding{})
+	}
+	p.followPayers(s, t.payers, s.share+wokenPerEntry*entriesOf(batches))
 }
 
 // touch takes up to a stretch of a batch's entries.
-func (p *Pool) touch(t *touched, entries []chain.Payment, ids []chain.Hash) {
+func (p *Pool) touch(s *sweeping, t *touched, entries []chain.Payment, ids []chain.Hash) {
 	accounts, slots, leads := make([]chain.Key, 0, 2*stretch), make([]slot, 0, stretch), make([]chain.Hash, 0, stretch)
+	slotIDs := make([]*chain.Hash, 0, stretch)
 	for i := range entries {
 		entry := &entries[i]
 		if spender := ledger.SpenderOf(entry); !slices.Contains(accounts[max(0, len(accounts)-2):], spender) {
@@ -103,25 +112,28 @@ func (p *Pool) touch(t *touched, entries []chain.Payment, ids []chain.Hash) {
 		if entry.IsLead() {
 			leads = append(leads, ids[i])
 		} else if entry.Kind().NamesOrder() {
-			slots = append(slots, slotOf(entry))
+			slots, slotIDs = append(slots, slotOf(entry)), append(slotIDs, &ids[i])
 		}
 	}
 	stats := p.Stats()
-	var senders []*sequence
-	var payers []*payer
 	if stats.Waiting > stats.Orders {
-		senders = findAll(p, p.senders, accounts)
+		findAll(p, p.senders, accounts, func(_ int, its *sequence) { t.senders = t.addOnce(t.senders, &its.of) })
 	}
-	if stats.Orders > 0 {
-		payers = findAll(p, p.orders.payers, accounts)
-		t.orders, t.entered = append(t.orders, findAll(p, p.orders.bySlot, slots)...), append(t.entered, findAll(p, p.orders.byID, leads)...)
+	if stats.Orders == 0 {
+		return
 	}
-	for _, its := range senders {
-		t.senders = t.addOnce(t.senders, &its.of)
-	}
-	for _, its := range payers {
-		t.payers = t.addOnce(t.payers, &its.sender)
-	}
+	var entered, rivalled []*entry
+	findAll(p, p.orders.byID, leads, func(_ int, e *entry) { entered = append(entered, e) })
+	findAll(p, p.orders.bySlot, slots, func(i int, e *entry) {
+		if e.id == *slotIDs[i] {
+			entered = append(entered, e)
+		} else {
+			rivalled = append(rivalled, e)
+		}
+	})
+	p.sweepOrders(s, entered, t.entered, nil)
+	p.sweepOrders(s, rivalled, p.standingsOf, nil)
+	findAll(p, p.orders.payers, accounts, func(_ int, its *payer) { t.payers = t.addOnce(t.payers, &its.sender) })
 }
 
 func (t *touched) addOnce(list []*sender, s *sender) []*sender {
@@ -132,10 +144,10 @@ func (t *touched) addOnce(list []*sender, s *sender) []*sender {
 	return append(list, s)
 }
 
-// findAll returns what one of the pool's tables has for some keys. It takes the lock.
-func findAll[K comparable, V any](p *Pool, table *hashtable.Table[K, V], keys []K) (found []*V) {
+// findAll passes on what one of the pool's tables has for some keys, under the lock.
+func findAll[K comparable, V any](p *Pool, table *hashtable.Table[K, V], keys []K, found func(i int, value *V)) {
 	if len(keys) == 0 {
-		return nil
+		return
 	}
 	hashes := make([]hashtable.Hash, len(keys))
 	for i := range keys {
@@ -146,8 +158,7 @@ func findAll[K comparable, V any](p *Pool, table *hashtable.Table[K, V], keys []
 	defer p.mu.Unlock()
 	for i := range keys {
 		if value := table.GetHashed(hashes[i], keys[i]); value != nil {
-			found = append(found, value)
+			found(i, value)
 		}
 	}
-	return found
 }
