@@ -106,12 +106,9 @@ type feed struct {
 	// book has the rules of every batch up to tip, which is anchored.
 	book *chain.RuleBook
 	tip  chain.BatchRef
-	// doublings is as in nodes.RawAnswer. It rises only when no node has given news in time, so the link is slow.
-	doublings int
+	// stay grows only when no node has given news in time, so the link is slow.
+	stay nodes.Stay
 }
-
-// mostDoublings lets a batch of 80 MB pass at under 1 Mbit/s.
-const mostDoublings = 5
 
 var errNothingNew = errors.New("it has no later batch")
 
@@ -128,9 +125,9 @@ func (f *feed) next(ctx context.Context) (s *provenStretch, err error) {
 				return err
 			})
 			if err != nil && slow {
-				f.doublings = min(f.doublings+1, mostDoublings)
+				f.stay = f.stay.Longer()
 			} else if err == nil && time.Since(began) < f.nodes.LongestStay(ctx)/2 {
-				f.doublings = 0
+				f.stay = nodes.Stay{}
 			}
 			if err == nil || (idle && !pruned) { // a node with nothing new is behind, if another has pruned past the cursor
 				answered = time.Now()
@@ -150,7 +147,7 @@ func (f *feed) next(ctx context.Context) (s *provenStretch, err error) {
 }
 
 func (f *feed) askOf(ctx context.Context, node string) (*provenStretch, error) {
-	query, answer := url.Values{"cursor": {f.cursor}, "timeout": {f.nodes.Patience.String()}}, nodes.RawAnswer{Most: api.MaxFeedProof, Doublings: f.doublings}
+	query, answer := url.Values{"cursor": {f.cursor}, "timeout": {f.nodes.Patience.String()}}, nodes.RawAnswer{Most: api.MaxFeedProof, Stay: f.stay}
 	if err := f.nodes.Call(ctx, node+"/v1/postings/proof?"+query.Encode(), f.nodes.Patience, nil, &answer); err != nil {
 		return nil, err
 	}

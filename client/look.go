@@ -153,13 +153,16 @@ func keyList(orders ...chain.OrderKey) string {
 }
 
 // longRecords lets the table's proof of an old date be as long as a node makes it.
-type longRecords struct{ receiptproof.Records }
+type longRecords struct {
+	receiptproof.Records
+	nodes.Stay
+}
 
 func (longRecords) MostBytes() int { return 64 << 20 }
 
 // proveRecords returns one node's answer, and the part of a sight that is not about an order.
 func (c *Client) proveRecords(ctx context.Context, turn *nodes.Turn, address chain.Key, route string, now present) (*receiptproof.Records, *sight, error) {
-	var answer longRecords
+	answer := longRecords{Stay: turn.Stay}
 	answered := turn.Await(nodes.Proof)
 	switch err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/accounts/%s/%s", turn.Node, address, route), 0, nil, &answer); {
 	case nodes.HasCode(err, api.CodeNoProof):

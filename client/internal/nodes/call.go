@@ -43,8 +43,8 @@ func (s *Set) Ask(ctx context.Context, url string, held time.Duration, body, int
 
 func (s *Set) AskOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
 	stay := s.LongestStay(ctx)
-	if raw, isRaw := into.(*RawAnswer); isRaw {
-		stay <<= raw.Doublings
+	if long, isLong := into.(interface{ doubled() int }); isLong {
+		stay <<= long.doubled()
 	}
 	ctx, watchdog, stop := s.watch(ctx, held, stay)
 	defer stop()
@@ -159,9 +159,8 @@ type RawBody []byte
 // A RawAnswer is one that is no JSON, and has at most so many bytes.
 type RawAnswer struct {
 	Most int
-	// Doublings is how often the node's LongestStay is doubled for it.
-	Doublings int
-	Bytes     []byte
+	Stay
+	Bytes []byte
 }
 
 func (r *RawAnswer) MostBytes() int { return r.Most }

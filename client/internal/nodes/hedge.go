@@ -54,6 +54,8 @@ type Turn struct {
 	Node string
 	// Hold is how long the node may be asked to wait for an outcome.
 	Hold time.Duration
+	// Stay is for an answer that may be long. It grows each time that the node's was still arriving.
+	Stay Stay
 
 	hedging *hedging
 	silence *time.Timer

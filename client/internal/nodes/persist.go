@@ -148,7 +148,11 @@ func (p *persistence) fail(t *try, err error) error {
 	p.pace.Waited(t.at)
 	pause := min(max(2*t.pause, firstPause), time.Second)
 	rest := max(pause+rand.N(pause/2), retryAfter(Overload(err)))
-	p.idle = append(p.idle, &try{Turn: Turn{Node: t.Node}, at: time.Now().Add(rest), pause: pause})
+	stay := t.Stay
+	if errors.Is(err, ErrOutstayed) {
+		stay = stay.Longer()
+	}
+	p.idle = append(p.idle, &try{Turn: Turn{Node: t.Node, Stay: stay}, at: time.Now().Add(rest), pause: pause})
 	slices.SortStableFunc(p.idle, func(a, b *try) int { return a.at.Compare(b.at) })
 	return p.verdict()
 }

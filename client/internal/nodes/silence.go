@@ -21,6 +21,17 @@ func (s *Set) LongestStay(ctx context.Context) time.Duration {
 	return stay
 }
 
+// A Stay is part of a long answer, and says how often LongestStay is doubled for it. The zero one is the usual.
+type Stay struct{ doublings int }
+
+// mostDoublings lets a batch of 80 MB pass at under 1 Mbit/s.
+const mostDoublings = 5
+
+// Longer returns the stay after one that was too short.
+func (s Stay) Longer() Stay { return Stay{min(s.doublings+1, mostDoublings)} }
+
+func (s Stay) doubled() int { return s.doublings }
+
 // ErrOutstayed ends a call whose answer was still arriving.
 var ErrOutstayed = fmt.Errorf("its answer comes too slowly: %w", context.DeadlineExceeded)
 

@@ -25,6 +25,7 @@ export const cutOff = "it is cut off from the validators, so what it knows may b
 const unauthorized = 401;
 const tooManyRequests = 429;
 const longestRestMs = 30_000;
+const mostSlack = 32;
 const mostTries = 64;
 
 const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
@@ -41,6 +42,8 @@ export class Node {
   #name: string | undefined;
   /** How often it may yet be asked again for what is pruned. That has no end once its URL has led to several nodes. */
   #probes = 24;
+  /** How many times the usual stay a long answer gets. It grows each time that one was still arriving. */
+  #slack = 1;
   /** When it last gave its time, by performance.now(). */
   datedAt = Number.NEGATIVE_INFINITY;
   /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
@@ -75,8 +78,9 @@ export class Node {
 
   /** Asks once, until the node falls silent, so that a slow link costs only time. */
   ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, { body, heldMs = 0, mostBytes }: Asking = {}) {
-    const { patienceMs } = this;
-    return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
+    const [{ patienceMs }, asked] = [this, performance.now()];
+    const stayMs = heldMs + staysInPatiences * patienceMs * (mostBytes ? this.#slack : 1);
+    return within(signal, stayMs, (stay) =>
       within(stay, heldMs + patienceMs, async (signal, silence) => {
         const { response, covers } = await this.open(path, signal, body, heldMs > 0);
         silence.allow(patienceMs);
@@ -86,8 +90,13 @@ export class Node {
           silence.allow(patienceMs);
           this.drips ||= isLate();
         };
-        const text = await textOf(response, onChunk, mostBytes);
+        const text = await textOf(response, onChunk, mostBytes).catch((error: unknown) => {
+          if (mostBytes && stay.aborted && performance.now() - asked >= 0.9 * stayMs)
+            this.#slack = Math.min(2 * this.#slack, mostSlack);
+          throw error;
+        });
         this.drips = isLate();
+        if (mostBytes && !this.drips) this.#slack = 1;
         return { said: fromJSON(shape, text), covers };
       }),
     );

@@ -50,6 +50,12 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
     ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
   },
 
+  async "a long answer gets more time on a slow link"(signal) {
+    const node = mockNode(() => [...`[${" ".repeat(300)}]`], 5);
+    Object.defineProperty(node, "patienceMs", { value: 100 });
+    await retry(signal, () => node.ask("/", Anything, signal, { mostBytes: 1 << 20 }));
+  },
+
   async "a caller's signal keeps nothing of the calls that have ended"() {
     const [node, { signal }, any] = [mockNode(() => ["[]"], 0), new AbortController(), AbortSignal.any];
     let listeners = 0;

@@ -25,6 +25,8 @@ const (
 	asTops
 	asCertificate
 	asPayees
+	// asAncestors is followed by a form for each doubling of their number.
+	asAncestors
 )
 
 type cacheKey struct {

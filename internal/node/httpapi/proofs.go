@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -261,18 +263,38 @@ func (pr *prover) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (_ 
 	return p.Anchored.Proof, nil
 }
 
-// batchesFrom returns the headers from first up to tip.
-func (pr *prover) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) (headers []chain.BatchHeader, err error) {
-	for tip.Seq >= first.Seq {
+// batchesFrom returns the headers from first up to tip, which the caller must not change. All the proofs in a carry lead to one tip,
+// so they share a long walk. Its length is rounded up to a power of two, which keeps those walks few.
+func (pr *prover) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) ([]chain.BatchHeader, error) {
+	const shortWalk = 64
+	if tip.Seq < first.Seq {
+		return nil, history.ErrBusy
+	}
+	needed := tip.Seq - first.Seq + 1
+	doublings := bits.Len64(needed - 1)
+	key := cacheKey{tip.ID, asAncestors + form(doublings)}
+	var headers []chain.BatchHeader
+	if needed <= shortWalk {
+		headers = pr.ancestors(tip, needed)
+	} else if headers, _ = pr.evidence.get(key).([]chain.BatchHeader); uint64(len(headers)) < needed {
+		headers = pr.ancestors(tip, 1<<doublings)
+		pr.evidence.put(key, headers, cap(headers)*int(unsafe.Sizeof(first)))
+	}
+	if from := len(headers) - int(needed); from >= 0 && headers[from] == first {
+		return slices.Clip(headers[from:]), nil
+	}
+	return nil, history.ErrBusy
+}
+
+// ancestors returns up to so many stored headers that end at tip.
+func (pr *prover) ancestors(tip chain.BatchRef, most uint64) (headers []chain.BatchHeader) {
+	for range most {
 		header, ok := pr.Store.BatchHeader(tip.ID)
 		if !ok {
 			break
 		}
-		if headers = append(headers, header); header == first {
-			slices.Reverse(headers)
-			return headers, nil
-		}
-		tip = header.ParentRef()
+		headers, tip = append(headers, header), header.ParentRef()
 	}
-	return nil, history.ErrBusy
+	slices.Reverse(headers)
+	return headers
 }

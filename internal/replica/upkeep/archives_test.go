@@ -37,3 +37,15 @@ func TestTheBlocksHeldForAnArchiveGrowWithTheMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeRetainsNoMoreBlocksThanItsMemoryHolds(t *testing.T) {
+	for memory, oldest := range map[uint64]chain.Height{0: 0, 1 << 30: 0, 3 * 2 * blockMemory: 4} {
+		r := newRig(t)
+		r.m.cfg.RetainBytes, r.m.cfg.Memory = 1<<40, memory
+		r.anchor(8, 0)
+		r.m.snapshotAtRest()
+		if r.anchor(8, collectFor); r.known.Oldest().Height != oldest {
+			t.Errorf("with %d bytes of memory, history starts after block %d", memory, r.known.Oldest().Height)
+		}
+	}
+}

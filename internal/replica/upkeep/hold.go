@@ -1,6 +1,11 @@
 package upkeep
 
-import "harbor.example/kestrel/chain"
+import (
+	"cmp"
+	"math"
+
+	"harbor.example/kestrel/chain"
+)
 
 // What a node holds for an archive has bounds, since any peer can claim to be one.
 const (
@@ -11,7 +16,12 @@ const (
 )
 
 func mostHeldBlocks(memory uint64) chain.Height {
-	return chain.Height(max(memory/8/blockMemory, leastHeldBlocks))
+	return min(chain.Height(max(memory/8/blockMemory, leastHeldBlocks)), mostKeptBlocks(memory))
+}
+
+// mostKeptBlocks goes before retain, which counts only the disk. A quiet chain's blocks take almost none of that.
+func mostKeptBlocks(memory uint64) chain.Height {
+	return chain.Height(cmp.Or(memory/2/blockMemory, math.MaxUint64))
 }
 
 // A hold has the newest batches that a node would let go of with all of its room for archives, and with half of it.

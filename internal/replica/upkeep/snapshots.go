@@ -169,10 +169,11 @@ func (m *Machine) snapshot(still *store.Still) {
 		var limit uint64
 		var held hold
 		room, weighHold := m.budget().room(), m.weighHold()
+		byMemory := m.tipBeforeFinal(mostKeptBlocks(m.cfg.Memory))
 		m.savedAt = m.now()
 		m.save(savingForPeers, "write a snapshot", func() error {
 			err := m.cfg.Store.SaveSnapshot(still, store.ForPeers, room)
-			limit, held = m.cfg.Store.PruneLimit(m.cfg.RetainBytes), weighHold()
+			limit, held = max(m.cfg.Store.PruneLimit(m.cfg.RetainBytes), min(byMemory, m.cfg.Store.PruneLimit(0))), weighHold()
 			return err
 		}, func() {
 			m.prune(m.holdForArchives(min(limit, m.cfg.Chain.Final().Tip.Seq), held)) // the store may just have installed a fetched one
