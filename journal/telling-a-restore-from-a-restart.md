@@ -54,7 +54,7 @@ A restore on new machines needs `--alone` if over a thirtieth of the stake is aw
 
 | Two runs that look alike | Why they need different answers |
 |---|---|
-| The stake is lost, and the members then lose power. Or they rescue the chain, and are put back whole, with their notes, to that same moment. | The first must sign with a quorum, or no power cut would end by itself. Deleting the notes from such a snapshot tells them apart, and the manual says to. |
+| The stake is lost, and the members then lose power. Or they rescue or close the chain, and are put back whole, with their notes, to that same moment. | The first must sign with a quorum, or no power cut would end by itself. Deleting the notes from such a snapshot tells them apart, and the manual says to. |
 | A new machine has the newest backup, and all nodes are gone. Or it has an older one. | `--alone` must work for the first, or the escrow is never paid out. For the second it closes at an old block. |
 | Every validator is lost. Or all have gone on with a restored copy, and an old member still runs. | It must close the first chain. It can no longer rescue the second, since all but a thirtieth of the stake has answered the later roll call. |
 | The anchor is lost while the founders are cut off. Or before that a joiner registers and a reset seats it, which no founder reads. | All founders answer in both. Only an operator at every restore could tell them apart, and he would have to ask the same nodes. |

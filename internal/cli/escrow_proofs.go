@@ -39,6 +39,8 @@ func (c *escrowProofsCommand) Run(ctx context.Context) error {
 		return printable(err)
 	case status.ChainID != h.Genesis.ChainID():
 		return fmt.Errorf("the anchor is of the chain %.12s, and the home of %.12s", status.ChainID, h.Genesis.ChainID())
+	case status.Closed == nil && status.Waiting != "":
+		return fmt.Errorf("the anchor can't yet say whether the chain has closed, since it is waiting for %s", status.Waiting)
 	case status.Closed == nil:
 		return errors.New("the chain has not closed, so no proof from a disk is of use yet")
 	}

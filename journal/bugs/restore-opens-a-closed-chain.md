@@ -8,6 +8,8 @@
 
 **Fix.** A closing takes `close_after`, so a log shows whether one could have followed it. If so, and [most members have no notes](../telling-a-restore-from-a-restart.md), the anchor waits for the closing to come back or for the operator.
 
+An anchor that has the note and waits for validators now says so, where `kestrel escrow proofs` used to say that the chain had not closed.
+
 **Cost.** A restore on new machines needs `--alone` if the chain has been down for a week. The rule rests on the new machines' clocks not being behind by that much.
 
 **Test.** `TestARestoreOnNewMachinesOpensNoClosedChain`.

@@ -4,15 +4,12 @@ A tester, a model, had no time for these. None is a shown bug, and some may have
 
 ## Seen, with no script
 
-- **A restored anchor denies a closing that it has a note of.** While its roll call waits for validators that are gone, `/v1/status` has no `closed`, and `kestrel escrow proofs` says "the chain has not closed". It logs the closing again only with `--alone`. Seen 3 times. `stageAfterCall` in internal/anchor/service/rollcall.go.
 - **Half the stake that was lost 2.6 s after a restart of the group was not rescued in 45 s,** since an inherited notice stops the epochs (`MayFork`). By the code the time to a closing stands still too. Seen once; it is close to H3 and to a lead in findings/quick.
 - **A new follower of a closed chain found no upstream in 18 s,** though another follower was up with the last ledger. The validator was down. Seen once.
 - **A closed chain takes `rules propose`,** exits 0, and says how to approve it.
 
 ## Only read
 
-- A noted closing counts only if its member is up when the roll call ends. If a restored majority lacks the note, and the validators were cut off at the closing, the chain should go on and `lostClosing` then ignores the note for good. docs/closing.md says that it takes the loss of every member's note.
-- The note's file is named for its member, so `group reform` under new names would not find it.
 - After a closing is logged again, a repeat of a deposit that it pays back gets `chain_closed`, since the table of deposits never learns the closing's movements.
 - `--alone` makes an inherited commit final whether or not a surviving disk has its batch. A chain that then closes could have no ledger to prove from.
 

@@ -151,6 +151,8 @@ func (c *call) stageAfterCall() Stage {
 		if c.doubted = c.doubtOfTheWord(); c.doubted == "" {
 			return Alone
 		}
+	case c.notes.lostClosing() != nil:
+		c.doubted = "the validators or for --alone, and will then log the chain's closing again, which a member has noted and its log lacks"
 	}
 	return Calling
 }

@@ -54,6 +54,14 @@ func TestOneMembersNoteKeepsAChainClosed(t *testing.T) {
 				m.changeMachine()
 			}
 		}
+		g.checks.mayCall = true
+		for i, m := range g.members {
+			m.putBack(backup[i])
+		}
+		g.each((*anchorMember).start)
+		w.within(commitLimit, "the anchor tells of the closing", func() bool {
+			return g.leader() != nil && strings.Contains(g.leader().life.View().Waiting, "closing again")
+		})
 		each(w.nodes, (*node).start)
 		g.restoreToSign(backup)
 		w.runFor(commitLimit)
