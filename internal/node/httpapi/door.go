@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -32,11 +31,15 @@ func newDoor(b *backend, prover *prover) *door {
 }
 
 func (d *door) submit(payments []chain.Payment, outcomes []api.Outcome) {
-	d.submitLot(ledger.NewLot(d.chainID, payments, nil), outcomes)
+	d.submitLot(d.sight(payments), outcomes)
+}
+
+func (d *door) sight(payments []chain.Payment) history.Sighted {
+	return d.History.Sight(ledger.NewLot(d.chainID, payments, nil))
 }
 
 // submitSome is submitLot for those of a post's payments that are at some places.
-func (d *door) submitSome(lot ledger.Lot, places []int, outcomes []api.Outcome) {
+func (d *door) submitSome(lot history.Sighted, places []int, outcomes []api.Outcome) {
 	some := make([]api.Outcome, len(places))
 	for n, i := range places {
 		some[n].Error = outcomes[i].Error
@@ -49,15 +52,15 @@ func (d *door) submitSome(lot ledger.Lot, places []int, outcomes []api.Outcome) 
 
 // submitLot works out the outcome of each payment that is not refused already. Each step
 // takes all of them, so that they share its locks and their cache misses overlap.
-func (d *door) submitLot(lot ledger.Lot, outcomes []api.Outcome) {
+func (d *door) submitLot(lot history.Sighted, outcomes []api.Outcome) {
 	now, payments, refusals := d.Now(), lot.Payments, make([]error, lot.Len())
 	for i := range payments {
 		if refusals[i] = checkForm(&payments[i]); outcomes[i].Error != nil {
 			refusals[i] = outcomes[i].Error
 		}
 	}
-	checked := d.Pool.Screen(now, lot, refusals)
-	d.checkSignatures(lot, checked, refusals)
+	checked := d.Pool.Screen(now, lot.Lot, refusals)
+	d.checkSignatures(lot.Lot, checked, refusals)
 	answers := d.admit(now, unrefused(lot, refusals))
 	for i, err := range refusals {
 		if err == nil {
@@ -90,21 +93,24 @@ func (d *door) checkSignatures(lot ledger.Lot, checked []bool, refusals []error)
 	}
 }
 
-func unrefused(lot ledger.Lot, refusals []error) ledger.Lot {
-	if cmp.Or(refusals...) == nil {
-		return lot
+func unrefused(lot history.Sighted, refusals []error) history.Sighted {
+	places := make([]int, 0, len(refusals))
+	for i := range refusals {
+		if refusals[i] == nil {
+			places = append(places, i)
+		}
 	}
-	return lot.Only(func(i int) bool { return refusals[i] == nil })
+	return lot.At(places)
 }
 
 // admit takes payments whose signatures are good.
-func (d *door) admit(now chain.Time, lot ledger.Lot) []history.Answer {
+func (d *door) admit(now chain.Time, lot history.Sighted) []history.Answer {
 	admission := d.History.StartAdmission(now, lot)
 	if slices.Contains(admission.Refusals, nil) {
 		d.checkPayments(lot, d.Pool.BatchTime(now), admission.Refusals)
 	}
 	if slices.Contains(admission.Refusals, nil) {
-		d.Pool.SubmitLot(now, lot, admission.Refusals)
+		d.Pool.SubmitLot(now, lot.Lot, admission.Refusals)
 		d.Wake()
 	}
 	answers := admission.End(d.pendingRoomFor(lot.Room()))

@@ -39,18 +39,14 @@ func (b *backend) headStanding(p *chain.Payment) ledger.Standing {
 }
 
 // checkPayments gives checkPayment's refusals to the payments that have none yet.
-func (d *door) checkPayments(lot ledger.Lot, now chain.Time, refusals []error) {
+func (d *door) checkPayments(lot history.Sighted, now chain.Time, refusals []error) {
 	heads := d.Store.HeadSenders(lot.Len(), lot.Sender)
 	payment := func(i int) *chain.Payment { return &lot.Payments[i] }
-	var atHead []ledger.Standing
-	if lot.Room() > lot.Len() {
-		atHead = d.Store.HeadStandings(lot.Len(), payment)
-	}
 	for i, final := range d.Store.FinalStandings(lot.Len(), payment) {
 		switch p := payment(i); {
 		case refusals[i] != nil:
 		case p.Attached != nil:
-			refusals[i] = d.checkTransaction(p, atHead[i], final, now)
+			refusals[i] = d.checkTransaction(p, lot.AtHead[i], final, now)
 		default:
 			refusals[i] = d.checkPayment(p, heads[i], final, now)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // parsedBytes is about what a post holds for each element, however short its text: a payment, its outcome, and both as JSON.
@@ -63,7 +62,7 @@ func (d *door) submitOpened(payments []chain.Payment, outcomes []api.Outcome) {
 			again, places, outcomes[i] = append(again, payments[i]), append(places, i), api.Outcome{}
 		}
 	}
-	d.submitSome(ledger.NewLot(d.chainID, again, nil), places, outcomes)
+	d.submitSome(d.sight(again), places, outcomes)
 }
 
 func doubtUnknownSenders(outcomes []api.Outcome) {

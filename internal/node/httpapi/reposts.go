@@ -22,10 +22,10 @@ var closedLongAgo = []api.Code{api.CodeNonceUsed, api.CodeKeyConverted, api.Code
 var errSearched = tryLater("this call has had its share of searches in the archive; send the payment again")
 
 // sortOut returns the places of a post's new payments, and of those that take a search of history.
-func (d *door) sortOut(lot ledger.Lot, outcomes []api.Outcome) (fresh, resends []int) {
+func sortOut(lot history.Sighted, outcomes []api.Outcome) (fresh, resends []int) {
 	fresh = make([]int, 0, lot.Len())
-	for i, met := range d.History.MayHaveMet(lot) {
-		if met && outcomes[i].Error == nil {
+	for i := range lot.Len() {
+		if lot.MayHaveEntered(i) && outcomes[i].Error == nil {
 			resends = append(resends, i)
 		} else {
 			fresh = append(fresh, i)
@@ -38,7 +38,7 @@ func (d *door) sortOut(lot ledger.Lot, outcomes []api.Outcome) (fresh, resends [
 // If those have a backlog, only the resends are refused.
 func (d *door) submitResends(c *call, p *post, lot ledger.Lot, places []int) error {
 	err := c.workIn(d.resends, func() error {
-		d.submitSome(lot.At(places), places, p.outcomes)
+		d.submitSome(d.History.Sight(lot.At(places)), places, p.outcomes)
 		p.encode()
 		return nil
 	})

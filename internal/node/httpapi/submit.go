@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 func (d *door) postPayments(c *call) error { return d.postAll(c, plainForm) }
@@ -48,7 +48,7 @@ func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post,
 		return nil, err
 	}
 	var p *post
-	var lot ledger.Lot
+	var lot history.Sighted
 	var resends []int
 	var waitForParty func() error
 	err = c.work(func() (err error) {
@@ -58,9 +58,9 @@ func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post,
 		if err != nil {
 			return err
 		}
-		lot = ledger.NewLot(d.chainID, p.payments, nil)
+		lot = d.sight(p.payments)
 		var fresh []int
-		switch fresh, resends = d.sortOut(lot, p.outcomes); {
+		switch fresh, resends = sortOut(lot, p.outcomes); {
 		case len(resends) > 0:
 			d.submitSome(lot.At(fresh), fresh, p.outcomes)
 		case lot.Len() > 0 && lot.Room() < smallPost:
@@ -75,7 +75,7 @@ func (d *door) takePost(c *call, form bodyForm, suits func(*post) error) (*post,
 		err = waitForParty()
 		p.encode()
 	} else if len(resends) > 0 {
-		err = d.submitResends(c, p, lot, resends)
+		err = d.submitResends(c, p, lot.Lot, resends)
 	}
 	if err != nil || !slices.ContainsFunc(p.outcomes, isUnknownSender) {
 		return p, err

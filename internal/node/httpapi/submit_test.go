@@ -200,7 +200,7 @@ func TestAGivenUpPaymentThatIsRefusedAgainIsNotCalledPending(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.server.Pool.Pause(true)
-	if got := n.server.door.admit(n.server.Now(), ledger.LotOf(&p, id))[0]; !errors.Is(got.Err, pool.ErrFull) {
+	if got := n.server.door.admit(n.server.Now(), n.History.Sight(ledger.LotOf(&p, id)))[0]; !errors.Is(got.Err, pool.ErrFull) {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -31,30 +32,45 @@ type Answer struct {
 
 func (a *Answer) isGiven() bool { return a.Receipt.Status != "" || a.Err != nil }
 
-func (h *History) watchLot(lot ledger.Lot) []Watch {
-	watches := make([]Watch, lot.Len())
-	for i, id := range lot.IDs {
-		watches[i] = Watch{h: h, id: id}
-	}
-	for from := 0; from < len(watches); from += ledger.StandingsAtOnce {
-		h.watchNew(lot.Payments[from:min(from+ledger.StandingsAtOnce, len(watches))], watches[from:])
-	}
-	return watches
+// A Sighted lot has been held against the head state and the index's filters, which reads nothing from the disk.
+type Sighted struct {
+	ledger.Lot
+	// AtHead has each payment's standing, as of then.
+	AtHead  []ledger.Standing
+	watches []Watch
 }
 
-// MayHaveMet marks the payments whose admission would read the disk, since they or their rivals may be in a batch. It reads nothing.
-func (h *History) MayHaveMet(lot ledger.Lot) []bool {
-	met := make([]bool, lot.Len())
-	for i, w := range h.watchLot(lot) {
-		met[i] = !w.absent
+// Sight comes before a lot's admission, and before its signatures are checked.
+func (h *History) Sight(lot ledger.Lot) Sighted {
+	s := Sighted{lot, make([]ledger.Standing, 0, lot.Len()), make([]Watch, lot.Len())}
+	for i, id := range lot.IDs {
+		s.watches[i] = Watch{h: h, id: id}
 	}
-	return met
+	for some := range slices.Chunk(lot.Payments, ledger.StandingsAtOnce) {
+		s.AtHead = append(s.AtHead, h.watchNew(some, s.watches[len(s.AtHead):])...)
+	}
+	return s
+}
+
+// MayHaveEntered reports that a payment or its rival may be in a batch, so that its admission would read the disk.
+func (s Sighted) MayHaveEntered(i int) bool { return !s.watches[i].absent }
+
+// At returns the payments at some rising indexes.
+func (s Sighted) At(indexes []int) Sighted {
+	if len(indexes) == s.Len() {
+		return s
+	}
+	some := Sighted{s.Lot.At(indexes), make([]ledger.Standing, len(indexes)), make([]Watch, len(indexes))}
+	for n, i := range indexes {
+		some.AtHead[n], some.watches[n] = s.AtHead[i], s.watches[i]
+	}
+	return some
 }
 
 // StartAdmission looks for the payments that this node knows already.
-func (h *History) StartAdmission(now chain.Time, lot ledger.Lot) *Admission {
+func (h *History) StartAdmission(now chain.Time, lot Sighted) *Admission {
 	n := lot.Len()
-	a := &Admission{Refusals: make([]error, n), h: h, began: now, lot: lot, watches: h.watchLot(lot), answers: make([]Answer, n)}
+	a := &Admission{Refusals: make([]error, n), h: h, began: now, lot: lot.Lot, watches: lot.watches, answers: make([]Answer, n)}
 	var mayBeKnown []int
 	h.pending.visit(lot.IDs, func(i int) {
 		if !a.watches[i].absent || h.pending.byID.Get(lot.IDs[i]) != nil {
@@ -167,7 +183,7 @@ func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) A
 
 // Admit is a whole Admission of one payment, which submit gives to the pool.
 func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (chain.Receipt, error) {
-	a := h.StartAdmission(h.inbox.now(), ledger.LotOf(p, id))
+	a := h.StartAdmission(h.inbox.now(), h.Sight(ledger.LotOf(p, id)))
 	if a.Refusals[0] == nil {
 		a.Refusals[0] = submit()
 	}

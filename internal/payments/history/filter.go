@@ -44,7 +44,7 @@ func (l Layout) block(f filter, at spot) (block *[blockBytes]byte, picks uint64)
 func (l Layout) addTo(f filter, at spot) {
 	block, picks := l.block(f, at)
 	for word := 0; word < blockBytes; word, picks = word+8, picks>>8 {
-		block[word+int(picks>>3&7)] |= 1 << (picks & 7)
+		binary.LittleEndian.PutUint64(block[word:], binary.LittleEndian.Uint64(block[word:])|1<<(picks&63))
 	}
 }
 
@@ -53,7 +53,7 @@ func (l Layout) mayHave(f *runFile, at spot) bool {
 	if filter := f.filters[at.table]; filter != nil {
 		block, picks := l.block(filter, at)
 		for word := 0; word < blockBytes; word, picks = word+8, picks>>8 {
-			if block[word+int(picks>>3&7)]&(1<<(picks&7)) == 0 {
+			if binary.LittleEndian.Uint64(block[word:])>>(picks&63)&1 == 0 {
 				return false
 			}
 		}
@@ -86,8 +86,8 @@ func (x *index) makeFilters(f *runFile, slotsOf func(page uint32) (slots []byte,
 			return nil // a search or the scrub will meet the damage
 		}
 		t := table(page >> x.BucketBits)
-		for slot := range slices.Chunk(slots, slotSize) {
-			x.addTo(filters[t], spot{t, page, binary.LittleEndian.Uint32(slot)})
+		for ; len(slots) >= slotSize; slots = slots[slotSize:] {
+			x.addTo(filters[t], spot{t, page, binary.LittleEndian.Uint32(slots)})
 		}
 	}
 	f.filters = filters

@@ -49,7 +49,7 @@ func TestFinalBlocksDoNotJudgeEveryWaitingTransactionAgain(t *testing.T) {
 }
 
 func holdAll(c *historytest.Chain, payments ...chain.Payment) {
-	for _, answer := range c.History.StartAdmission(c.Now, ledger.NewLot(c.ChainID, payments, nil)).End(history.PendingRoom) {
+	for _, answer := range c.History.StartAdmission(c.Now, c.History.Sight(ledger.NewLot(c.ChainID, payments, nil))).End(history.PendingRoom) {
 		must.Do(answer.Err)
 	}
 }

@@ -1,6 +1,9 @@
 package history
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
 
 // A reach says which runs could hold a payment whose nonce or order is unused after a batch.
 // Such a payment is in none of that batch's ancestors, so only the other batches count.
@@ -17,7 +20,8 @@ type reach struct {
 
 // watchNew starts to watch clients' payments, each from the oldest run that could hold it. No
 // run could hold a new one, even in the midst of a reset, so taking payments searches nothing.
-func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
+// It returns their standings in the head state.
+func (h *History) watchNew(payments []chain.Payment, watches []Watch) []ledger.Standing {
 	standings, at := h.store.HeadStandingsAt(payments)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -39,6 +43,7 @@ func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
 			w.foundNothing()
 		}
 	}
+	return standings
 }
 
 // reachAfter needs the lock.
