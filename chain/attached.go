@@ -7,6 +7,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 // MaxRoom is the most Room that one transaction takes. A batch may pass max_batch by its last.
@@ -95,7 +98,7 @@ func (b *Batch) Leads() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		var p Payment
 		for i := range b.Len() {
-			p.Nonce = binary.BigEndian.Uint64(b.Body[i*EntrySize+nonceAt:])
+			p.Nonce = b.Nonce(i)
 			if p.IsLead() && !yield(i) {
 				return
 			}
@@ -104,15 +107,31 @@ func (b *Batch) Leads() iter.Seq[int] {
 }
 
 // VerifyContent returns ErrWrongBody unless a batch has the body that its header names, and just the transactions that the body names.
-func (b *Batch) VerifyContent() error {
-	if sha256.Sum256(b.Body) != b.Header.BodyHash {
+func (b *Batch) VerifyContent() (err error) {
+	var sum Hash
+	cores.Beside(len(b.Attached) >= leastBesideBytes, func() { sum = sha256.Sum256(b.Body) }, func() { err = b.verifyAttached() })
+	if sum != b.Header.BodyHash {
 		return ErrWrongBody
 	}
+	return err
+}
+
+// leastBesideBytes take long enough to hash to repay waking a core.
+const leastBesideBytes = 1 << 20
+
+func (b *Batch) verifyAttached() error {
+	var transactions [64][]byte
+	var sums [len(transactions)]Hash
 	rest := b.Attached
-	for i := range b.Leads() {
-		var transaction []byte
-		if transaction, rest = CutAttached(rest); transaction == nil || !new(b.Payment(i)).Commits(transaction) {
-			return fmt.Errorf("%w: the transaction of entry %d is missing or another", ErrWrongBody, i)
+	for leads := range slices.Chunk(slices.Collect(b.Leads()), len(transactions)) {
+		for n := range leads {
+			transactions[n], rest = CutAttached(rest)
+		}
+		manyhash.SumEach(sums[:len(leads)], nil, func(n int) []byte { return transactions[n] })
+		for n, i := range leads {
+			if transactions[n] == nil || sums[n] != Hash(b.Body[i*EntrySize+signedSize:]) {
+				return fmt.Errorf("%w: the transaction of entry %d is missing or another", ErrWrongBody, i)
+			}
 		}
 	}
 	if len(rest) > 0 {

@@ -84,6 +84,9 @@ func (b *Batch) Len() int { return len(b.Body) / EntrySize }
 // Payment returns the payment at index i.
 func (b *Batch) Payment(i int) Payment { return DecodePayment(b.Body[i*EntrySize:]) }
 
+// Nonce returns that of the entry at index i, which tells its kind.
+func (b *Batch) Nonce(i int) uint64 { return binary.BigEndian.Uint64(b.Body[i*EntrySize+nonceAt:]) }
+
 // Result returns that of the payment at index i.
 func (b *Batch) Result(i int) Result { return Result(b.Body[i*EntrySize+PaymentSize]) }
 

@@ -1,6 +1,7 @@
 package tx
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -84,39 +85,79 @@ func bound(entry chain.Payment) chain.Payment {
 	return entry
 }
 
+func transferCheck(sum chain.Hash) uint64 {
+	return binary.BigEndian.Uint64(sum[:])&checkBits | farAhead
+}
+
 func setBinding(entry *chain.Payment, sum chain.Hash) {
 	if entry.IsTransfer() {
-		entry.Expires = binary.BigEndian.Uint64(sum[:])&checkBits | farAhead
+		entry.Expires = transferCheck(sum)
 	} else {
 		entry.To = chain.Key(sum)
 	}
 }
 
-// Bind completes the entries at some indexes of a body, which AppendUnbound wrote. Many together cost a third as much.
-func Bind(body []byte, indexes []int) {
-	var entries [64]chain.Payment
-	var sums [len(entries)]chain.Hash
-	for some := range slices.Chunk(indexes, len(entries)) {
-		for i, index := range some {
-			entries[i].Decode(body[index*chain.EntrySize:])
-		}
+// Where an entry's binary form has the fields that a binding concerns.
+const toAt, nonceAt, expiresAt, signatureAt = 32, 72, 80, 96
+
+func isTransfer(entry []byte) bool {
+	p := chain.Payment{Nonce: binary.BigEndian.Uint64(entry[nonceAt:])}
+	return p.IsTransfer()
+}
+
+// bindingIn returns the field of an entry that holds its binding.
+func bindingIn(entry []byte) []byte {
+	if isTransfer(entry) {
+		return entry[expiresAt:][:8]
+	}
+	return entry[toAt:][:len(chain.Key{})]
+}
+
+// eachBinding gives the field of each entry at some indexes of a body, and what it should hold. Many together cost a third as much.
+func eachBinding(body []byte, indexes []int, visit func(field, binding []byte)) {
+	sums := make([]chain.Hash, min(len(indexes), 64))
+	for some := range slices.Chunk(indexes, 64) {
 		for _, tag := range [...]string{postingTag, transferTag} {
-			tagged := make([]int, 0, len(entries))
-			for i := range some {
-				if bindingTag(&entries[i]) == tag {
-					tagged = append(tagged, i)
+			tagged, transfers := make([][]byte, 0, 64), tag == transferTag
+			for _, index := range some {
+				if entry := body[index*chain.EntrySize:]; isTransfer(entry) == transfers {
+					tagged = append(tagged, entry)
 				}
 			}
 			manyhash.Sum(sums[:len(tagged)], []byte(tag), len(chain.Signature{}), func(k int, rest []byte) {
-				signature := &entries[tagged[k]].Signature
-				*(*chain.Signature)(rest) = pair([32]byte(signature[32:]), [32]byte(signature[:]))
+				signature := tagged[k][signatureAt:]
+				*(*[32]byte)(rest), *(*[32]byte)(rest[32:]) = [32]byte(signature[32:]), [32]byte(signature)
 			})
-			for k, i := range tagged {
-				setBinding(&entries[i], sums[k])
-				entries[i].Append(body[:some[i]*chain.EntrySize])
+			for k, entry := range tagged {
+				if transfers {
+					binary.BigEndian.PutUint64(sums[k][:], transferCheck(sums[k]))
+				}
+				field := bindingIn(entry)
+				visit(field, sums[k][:len(field)])
 			}
 		}
 	}
+}
+
+// Bind completes the entries at some indexes of a body, which AppendUnbound wrote.
+func Bind(body []byte, indexes []int) {
+	eachBinding(body, indexes, func(field, binding []byte) { copy(field, binding) })
+}
+
+// AreBound reports that Bind would change nothing.
+func AreBound(body []byte, indexes []int) bool {
+	all := true
+	eachBinding(body, indexes, func(field, binding []byte) { all = all && bytes.Equal(field, binding) })
+	return all
+}
+
+// EqualOnceBound reports whether Bind would turn what AppendUnbound wrote for one transaction into some entries that AreBound.
+// It overwrites the former.
+func EqualOnceBound(unbound, entries []byte) bool {
+	for at := chain.EntrySize; at < len(unbound) && len(unbound) == len(entries); at += chain.EntrySize {
+		copy(bindingIn(unbound[at:]), bindingIn(entries[at:]))
+	}
+	return bytes.Equal(unbound, entries)
 }
 
 // leadOf takes the envelope's hash and key. A dated order's lead has that key, so that an index finds it as it does a plain order.
@@ -175,6 +216,14 @@ func (p Posting) unbound(expiry uint64) chain.Payment {
 		Amount: p.Held + p.Freed, Nonce: chain.SpareNonce(chain.SparePosting, uint64(2*p.Counted+count(p.Freed > 0))),
 		Expires: expiry, Reference: p.Fee, Signature: pair(p.Account, p.Transaction),
 	}
+}
+
+// PostedTo returns the account of a posting in a checked batch. Unlike ReadPosting, it hashes nothing.
+func PostedTo(entry *chain.Payment) (account chain.Key) {
+	if kind, _ := entry.Spare(); kind == chain.SparePosting {
+		account = chain.Key(entry.Signature[:])
+	}
+	return account
 }
 
 // ReadPosting reads an entry, if it is a posting. The entry's ID covers all that it returns.

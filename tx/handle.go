@@ -13,7 +13,7 @@ import (
 func (t *Signed) Handle() chain.Payment {
 	e := &t.envelope
 	p := t.asOrder(t.slot)
-	p.Signature = t.Lead().Signature // so two that differ in any byte differ here, as plain payments do
+	p.Signature = pair(t.digest, t.Payer()) // as its lead's, so two that differ in any byte differ here, as plain payments do
 	if len(t.step.Transfers) > 0 {
 		p.To = t.step.Transfers[0].To
 	}

@@ -1,7 +1,6 @@
 package tx
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"iter"
 	"slices"
@@ -113,17 +112,9 @@ func hashParts(all []*parsing, sums []chain.Hash) {
 	}
 }
 
-// hashEach is tagged for many. Neighbours of one length share the lanes.
+// hashEach is tagged for many.
 func hashEach(sums []chain.Hash, tag string, data func(i int) []byte) {
-	for from, to := range alike(len(sums), func(i, j int) bool { return len(data(i)) == len(data(j)) }) {
-		if size := len(data(from)); len(tag)+size <= manyhash.MaxSize {
-			manyhash.Sum(sums[from:to], []byte(tag), size, func(i int, rest []byte) { copy(rest, data(from+i)) })
-			continue
-		}
-		for i := from; i < to; i++ {
-			sums[i] = sha256.Sum256(slices.Concat([]byte(tag), data(i)))
-		}
-	}
+	manyhash.SumEach(sums, []byte(tag), data)
 }
 
 // alike yields the bounds of each stretch of items that are the same as its first.

@@ -217,7 +217,7 @@ mutate internal/payments/ledger/judgegrants.go '!p.settings.Controls(p.Account, 
 random 'batches are valid' -transactions
 
 # Without the comparison of a transaction's entries with what it did.
-mutate internal/payments/ledger/execute.go '!mixed.holds(i, e.effect)' 'false'
+mutate internal/payments/ledger/execute.go '!mixed.holds(i, &w.payments[k], e.effect)' 'false'
 random "a transaction's entries explain its balances" -transactions
 
 # Without the wait for a rescue's witnesses.

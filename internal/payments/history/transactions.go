@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 
@@ -19,9 +20,7 @@ var (
 
 // PostingsOf returns the address that has sent an account's postings.
 func PostingsOf(account chain.Key) chain.Key {
-	for i := range account {
-		account[i] ^= postingsMask[i]
-	}
+	subtle.XORBytes(account[:], account[:], postingsMask[:])
 	return account
 }
 
@@ -33,8 +32,7 @@ func SenderOf(entry *chain.Payment) chain.Key {
 	if entry.IsLead() {
 		return AnyTransaction
 	}
-	posting, _ := tx.ReadPosting(entry)
-	return PostingsOf(posting.Account)
+	return PostingsOf(tx.PostedTo(entry))
 }
 
 // Lists reports that an address's pages have an entry.

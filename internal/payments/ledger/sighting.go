@@ -87,7 +87,8 @@ func (t *stretch) release() {
 	for i := range t.sightings {
 		t.sightings[i].payments = nil
 	}
-	t.sightings = t.sightings[:0]
+	clear(t.decoded) // or the handles would keep their batch in memory
+	t.sightings, t.decoded = t.sightings[:0], t.decoded[:0]
 	spareStretches.Put(t)
 }
 

@@ -1,13 +1,7 @@
 package ledger
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
-	"slices"
-
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/tx"
 )
 
@@ -118,49 +112,4 @@ func standingAfter(refusal tx.Refusal) Standing {
 		return NoSender
 	}
 	return Waiting
-}
-
-// A mixedBatch is one with transactions, as the payments and handles that made it.
-type mixedBatch struct {
-	*chain.Batch
-	payments []chain.Payment
-	// entries has the index of each one's first entry.
-	entries []int
-	room    []byte
-}
-
-// readMixed takes the entries from first on. It leaves the chain of each transaction to whoever checks its signatures.
-func readMixed(batch *chain.Batch, first int) (*mixedBatch, error) {
-	m, encoded, size := &mixedBatch{Batch: batch}, slices.Collect(batch.Transactions()), 0
-	transactions, faults := make([]*tx.Signed, len(encoded)), make([]error, len(encoded))
-	cores.Split(len(encoded), func(from, to int) {
-		tx.ParseAll(encoded[from:to], func(i int, t *tx.Signed, err error) { transactions[from+i], faults[from+i] = t, err })
-	})
-	for i := first; i < batch.Len(); {
-		p, length := batch.Payment(i), 1
-		if p.IsLead() {
-			if len(transactions) == 0 {
-				return nil, fmt.Errorf("entry %d has no transaction", i)
-			} else if faults[0] != nil {
-				return nil, fmt.Errorf("entry %d: %w", i, faults[0])
-			}
-			t := transactions[0]
-			p, length, size = t.Handle(), t.Entries(), size+chain.AttachedSize(t.Bytes())
-			transactions, faults = transactions[1:], faults[1:]
-		}
-		m.payments, m.entries, i = append(m.payments, p), append(m.entries, i), i+length
-	}
-	if size < len(batch.Attached) {
-		return nil, errors.New("it has bytes that are of none of its transactions")
-	}
-	return m, nil
-}
-
-// holds reports whether the i-th payment's entries are those of an effect, if it is a transaction.
-func (m *mixedBatch) holds(i int, effect tx.Effect) bool {
-	if m.payments[i].Attached == nil {
-		return true
-	}
-	m.room = tx.Of(&m.payments[i]).AppendBody(m.room[:0], effect)
-	return bytes.HasPrefix(m.Body[m.entries[i]*chain.EntrySize:], m.room)
 }
