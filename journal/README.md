@@ -140,6 +140,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [exporting-exactly-once](exporting-exactly-once.md): the cursor is saved in one step with the rows.
 - [one-feed-of-postings](one-feed-of-postings.md): one rule for every row, proved by whole batches.
 - [receipts](receipts.md): an index that a reset does not touch.
+- [receipts-in-two-reads](receipts-in-two-reads.md): filters, and workers of their own for resends.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [thin-wallet](thin-wallet.md): the Go wallet as one loop of two calls, and why a payroll stalled at a follower.
 - [grants-in-typescript](grants-in-typescript.md): the same jobs in a browser, passkeys held to WebAuthn's rules, and what they add to a page's size.

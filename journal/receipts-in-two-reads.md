@@ -1,0 +1,25 @@
+# A receipt in two reads
+
+## The problem
+
+After the brief's reset among 150 machines, [a storm of resends](bugs/resends-hold-up-new-payments.md) took new payments' p99 to 2.7 s, where the limit is 0.4. A resend took 9 reads among 3 million entries, and one more for each further 260,000. Its limit is a page of the index, an entry and a signature.
+
+## The design
+
+**Resends have workers of their own.** A post is parsed, and then held against the head state and the filters. A payment that is closed there, or that a filter passes, waits for those workers. The rest go to the pool first. The signature of a resend is checked on its own workers too, or 100,000 of them would still hold new payments up for a second or two.
+
+The workers for lookups were not used, since wallets wait for their new payments' receipts there. If the resends' workers have a backlog, only the resends of a post are refused.
+
+**Each run has two Bloom filters.** The one by ID takes 3 bytes a key, which is more than saving reads needs. During a replay a new payment may be held against 30 runs of orphans, and each false pass sends it to wait with the resends. The one by account takes a byte a key. It serves a payment that tries to spend a used nonce, whose rival is found through its sender, and it shortens accounts' pages.
+
+| Where the filters are kept | Why it lost or won |
+|---|---|
+| Nowhere: each start reads every run | That was the trial. A start would cost all of history. |
+| In the run's head | The release before would call such a run damaged, and rebuild the index without the orphans that only the index remembers. |
+| **In a file beside the run** | The release before deletes it as an unfinished write. It needs no sync, since its checksum starts from the run's label, and a start makes a bad one again. |
+
+Only the newest 128 MiB are kept, which is over twice the default retention. A search still reads one page of each older run that it passes, so an unknown ID costs more at a node that keeps over 25 million plain payments.
+
+**A receipt is read with no lock held.** An entry never changes, so a search lists its pages under the lock, reads without it, and takes the lock again to ask where the batch stands. Anything unusual falls back to the search under the lock. A call that waits keeps what it has read, so the step from `committed` to `final` reads nothing. A post's resends are read eight at a time, and a transaction's fee comes in the same read as its lead.
+
+**The table by ID stays in the page cache.** With the filters alone the storm read nearly all of it from the disk, 4 KB at a time.
