@@ -45,7 +45,12 @@ func Signed(chainID chain.Hash, batch *chain.Batch) (lot Lot, indexes []int, err
 	if err != nil {
 		return Lot{}, nil, err
 	}
-	lot.Payments, lot.IDs, indexes = make([]chain.Payment, 0, batch.Len()), make([]chain.Hash, 0, batch.Len()), make([]int, 0, batch.Len())
+	most := batch.Len()
+	for _, t := range transactions {
+		most -= t.Entries() - 1
+	}
+	most = max(most, len(transactions)) // nothing has held a hostile batch to its transactions' entries yet
+	lot.Payments, lot.IDs, indexes = make([]chain.Payment, 0, most), make([]chain.Hash, 0, most), make([]int, 0, most)
 	for i, id := range batch.IDs(chainID) {
 		p := batch.Payment(i)
 		if p.IsLead() {

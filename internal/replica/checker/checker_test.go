@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
 	"harbor.example/kestrel/keys"
@@ -138,7 +139,7 @@ func TestAWrongBodyDoesNotKeepOutTheTrueOnesBehindIt(t *testing.T) {
 
 	var outcomes []error
 	for _, sent := range copies {
-		r.CheckOrphan(chain.Key{1}, sent, func(err error) { outcomes = append(outcomes, err) })
+		r.CheckOrphan(chain.Key{1}, sent, func(_ *ledger.Orphan, err error) { outcomes = append(outcomes, err) })
 	}
 	r.finish()
 	if len(outcomes) != 2 || !errors.Is(outcomes[0], chain.ErrWrongBody) || outcomes[1] != nil {

@@ -15,7 +15,7 @@ const sliceSignatures = 2047
 // An orphanCheck is one body of a batch that is no part of the chain.
 type orphanCheck struct {
 	check
-	done func(error)
+	done func()
 	// slices counts its jobs that are under way.
 	slices int
 }
@@ -25,22 +25,23 @@ type sender struct {
 	opened, unopened []*orphanCheck
 }
 
-// CheckOrphan takes a batch that is no part of the chain, and passes done the outcome. Many true
+// CheckOrphan takes a batch that is no part of the chain, and passes done its payments or its fault. Many true
 // copies cost one check, and done is not called for those that came during it.
-func (c *Checker) CheckOrphan(from chain.Key, whole *chain.Batch, done func(error)) {
+func (c *Checker) CheckOrphan(from chain.Key, whole *chain.Batch, done func(*ledger.Orphan, error)) {
 	at := line{batch: whole.Header.ID(), orphan: true}
 	if _, checking := c.inLine[at]; checking {
 		c.wait(at, func() { c.CheckOrphan(from, whole, done) })
 		return
 	}
 	c.inLine[at] = nil
-	its := c.senderOf(from)
-	its.unopened = append(its.unopened, &orphanCheck{check: check{whole: whole}, done: func(err error) {
-		done(err)
-		if waiting := c.takeLine(at); errors.Is(err, chain.ErrWrongBody) {
+	its, k := c.senderOf(from), &orphanCheck{check: check{whole: whole, isOrphan: true}}
+	k.done = func() {
+		done(k.orphan, k.err)
+		if waiting := c.takeLine(at); errors.Is(k.err, chain.ErrWrongBody) {
 			retry(waiting)
 		}
-	}})
+	}
+	its.unopened = append(its.unopened, k)
 	c.orphans.Ready(from)
 }
 
@@ -79,7 +80,7 @@ func (c *Checker) nextSliceOf(from chain.Key) jobs.Job {
 	}
 	return c.checkTogether(checks, func() {
 		for _, k := range run {
-			k.done(k.err)
+			k.done()
 		}
 	})
 }
@@ -92,11 +93,11 @@ func (k *orphanCheck) mostWork() int {
 func (c *Checker) openOrphan(from chain.Key, k *orphanCheck) jobs.Job {
 	return func() func() {
 		if k.open(c.cfg.ChainID) {
-			k.err = k.left.AddBatch(c.cfg.ChainID, k.whole)
+			k.addSignatures(c.cfg.ChainID, &k.left)
 		}
 		return func() {
 			if k.err != nil || k.left.Len() == 0 {
-				k.done(k.err)
+				k.done()
 				return
 			}
 			its := c.senderOf(from)
@@ -120,7 +121,7 @@ func (c *Checker) checkSlice(k *orphanCheck) jobs.Job {
 			}
 			k.slices--
 			if k.slices == 0 && k.left.Len() == 0 {
-				k.done(k.err)
+				k.done()
 			}
 		}
 	}

@@ -20,13 +20,14 @@ func long(start, end *chain.Batch, slicesFilled int) *chain.Batch {
 func TestEachOrphanHasItsOwnOutcomeWhateverItsSize(t *testing.T) {
 	r := newRig()
 	good, forged := r.batch(1, noForgery), r.batch(2, 3)
-	batches := []*chain.Batch{good, forged, spoiled(r.batch(3, noForgery)), long(good, good, 3), long(good, forged, 3), long(forged, good, 3), spoiled(long(good, good, 2))}
+	byAnchor := chain.NewBatch(chain.Hash{}, chain.BatchRef{}, 0, (&chain.LedgerChange{Number: 1}).Body(), chain.Hash{})
+	batches := []*chain.Batch{byAnchor, r.batch(4, 0), good, forged, spoiled(r.batch(3, noForgery)), long(good, good, 3), long(good, forged, 3), long(forged, good, 3), spoiled(long(good, good, 2))}
 	outcomes := make([][]error, len(batches))
 	for i, whole := range batches {
-		r.CheckOrphan(chain.Key{byte(i % 2)}, whole, func(err error) { outcomes[i] = append(outcomes[i], err) })
+		r.CheckOrphan(chain.Key{byte(i / 5)}, whole, func(_ *ledger.Orphan, err error) { outcomes[i] = append(outcomes[i], err) })
 	}
 	r.finish()
-	for i, want := range []error{nil, ledger.ErrForged, chain.ErrWrongBody, nil, ledger.ErrForged, ledger.ErrForged, chain.ErrWrongBody} {
+	for i, want := range []error{nil, ledger.ErrForged, nil, ledger.ErrForged, chain.ErrWrongBody, nil, ledger.ErrForged, ledger.ErrForged, chain.ErrWrongBody} {
 		if len(outcomes[i]) != 1 || !errors.Is(outcomes[i][0], want) {
 			t.Errorf("orphan %d gave %v, want %v", i, outcomes[i], want)
 		}
@@ -40,13 +41,13 @@ func TestAHoldersLargeOrphansDelayNoOtherHolders(t *testing.T) {
 	r := newRig()
 	for seq := range 3 {
 		part := r.batch(seq, noForgery)
-		r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(error) {})
+		r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(*ledger.Orphan, error) {})
 	}
 	for r.Step(); r.verified == 0; r.Step() {
 		r.queue.Next()
 	}
 	before, passed := r.verified, false
-	r.CheckOrphan(chain.Key{2}, r.batch(9, noForgery), func(err error) { passed = err == nil })
+	r.CheckOrphan(chain.Key{2}, r.batch(9, noForgery), func(read *ledger.Orphan, err error) { passed = err == nil && read.Seq == 10 })
 	for r.Step(); !passed; r.Step() {
 		r.queue.Next()
 	}
@@ -60,7 +61,7 @@ func TestOrphansShareTheCoresWithTheLedgerOnlyIfTheyPress(t *testing.T) {
 		r := newRig()
 		r.presses = presses
 		part := r.batch(1, noForgery)
-		r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(error) {})
+		r.CheckOrphan(chain.Key{1}, long(part, part, 8), func(*ledger.Orphan, error) {})
 		r.Step()
 		r.queue.Next()
 		r.queue.Run(jobs.Ledger, "build", func() error { return nil }, nil)

@@ -30,6 +30,17 @@ type check struct {
 	// left are a long check's signatures that have yet to pass.
 	left    ledger.Signatures
 	running bool
+	// isOrphan has its payments put in orphan, since they are decoded for their signatures anyway.
+	isOrphan bool
+	orphan   *ledger.Orphan
+}
+
+func (k *check) addSignatures(chainID chain.Hash, to *ledger.Signatures) {
+	if k.isOrphan {
+		k.orphan, k.err = to.AddOrphan(chainID, k.whole)
+	} else {
+		k.err = to.AddBatch(chainID, k.whole)
+	}
 }
 
 func (k *check) readBody() {
@@ -68,7 +79,7 @@ func (c *Checker) startFresh(k *check) {
 func (c *Checker) openFresh(k *check) {
 	c.cfg.Jobs.Beside(func() func() {
 		if k.open(c.cfg.ChainID) {
-			k.err = k.left.AddBatch(c.cfg.ChainID, k.whole)
+			k.addSignatures(c.cfg.ChainID, &k.left)
 		}
 		if k.err == nil {
 			if k.left.Len() > c.cfg.Lot {
@@ -159,7 +170,7 @@ func (c *Checker) checkTogether(run []*check, done func()) jobs.Job {
 		var all ledger.Signatures
 		all.Grow(count)
 		for _, k := range opened {
-			k.err = all.AddBatch(c.cfg.ChainID, k.whole)
+			k.addSignatures(c.cfg.ChainID, &all)
 		}
 		for _, forged := range all.Forged(c.cfg.Verifier) {
 			opened[forged.Group].err = ledger.ErrForged

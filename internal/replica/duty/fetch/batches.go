@@ -2,10 +2,12 @@ package fetch
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
+	"harbor.example/kestrel/internal/replica/reset/replay"
 )
 
 // OnBatch offers a whole batch to the chain and to the replay, since either may have asked for it.
@@ -15,9 +17,9 @@ func (f *Fetcher) OnBatch(p *network.Peer, whole *chain.Batch, cover *wire.Propo
 		f.Checks.Body(ref, whole.Body, whole.Attached)
 	}
 	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && f.Orphans.Replay.Fetcher.OnBatch(p.Key, ref.ID) {
-		f.Checker.CheckOrphan(p.Key, whole, func(err error) {
+		f.Checker.CheckOrphan(p.Key, whole, func(read *ledger.Orphan, err error) {
 			f.Net.Complain(p, err)
-			f.Orphans.Replay.Fetcher.BatchChecked(p.Key, whole, err)
+			f.Orphans.Replay.Fetcher.BatchChecked(p.Key, replay.Body{Batch: whole, Read: read}, err)
 		})
 	}
 }

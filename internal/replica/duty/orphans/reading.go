@@ -34,7 +34,7 @@ func (o *Orphans) read(reading *replay.Reading) {
 	reads := make([]replay.Read, len(reading.Batches))
 	o.Jobs.Run(jobs.Parallel, "read orphaned batches", func() (err error) {
 		for i := range reads {
-			whole := &reading.Batches[i]
+			whole := reading.Batches[i].Batch
 			if whole.Body == nil {
 				if whole, err = o.Store.Batch(whole.Header.ID()); errors.Is(err, store.ErrNotFound) {
 					whole = &chain.Batch{Header: reading.Batches[i].Header} // it was deleted as settled
@@ -42,7 +42,10 @@ func (o *Orphans) read(reading *replay.Reading) {
 					return err
 				}
 			}
-			reads[i].Orphan = ledger.ReadOrphan(o.ChainID, whole)
+			reads[i].Orphan = reading.Batches[i].Read
+			if reads[i].Orphan == nil {
+				reads[i].Orphan = ledger.ReadOrphan(o.ChainID, whole)
+			}
 			if its, err := whole.Replay(); err == nil {
 				reads[i].Restated = &its.Fees
 			}

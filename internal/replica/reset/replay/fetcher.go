@@ -254,7 +254,7 @@ func (f *Fetcher) OnBatch(from chain.Key, id chain.Hash) bool {
 }
 
 // BatchChecked takes the result of verifying a batch that OnBatch accepted.
-func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
+func (f *Fetcher) BatchChecked(from chain.Key, batch Body, err error) {
 	b, p := f.known[batch.Header.ID()], f.roster.Get(from)
 	if b == nil || b.checking == 0 {
 		return
@@ -270,7 +270,7 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		}
 		return
 	case err == nil:
-		b.body, b.size = batch, max(b.size, batch.Size())
+		b.body, b.size = &batch, max(b.size, batch.Size())
 		if slices.Contains(b.doubted, p) {
 			p.Failures = max(p.Failures-doubt, 0)
 		}

@@ -23,7 +23,7 @@ const (
 
 // A Reading turns some orphans into their payments. A batch with no body is on disk.
 type Reading struct {
-	Batches []chain.Batch
+	Batches []Body
 	// Done takes what Read has made of each.
 	Done func([]Read)
 }
@@ -168,11 +168,11 @@ func (m *memory) nextReading() *Reading {
 	if m.reading || len(m.unread) == 0 {
 		return nil
 	}
-	chosen, batches := m.unread, make([]chain.Batch, len(m.unread))
+	chosen, batches := m.unread, make([]Body, len(m.unread))
 	for i, b := range chosen {
-		batches[i].Header = b.header
+		batches[i].Batch = &chain.Batch{Header: b.header}
 		if b.body != nil {
-			batches[i] = *b.body
+			batches[i], b.body.Read = *b.body, nil
 		}
 	}
 	m.reading = true

@@ -111,8 +111,8 @@ func (o *Offer) Headers(id chain.Hash) (headers []chain.BatchHeader) {
 
 // Body returns a parted batch that came from a peer, while it is in memory.
 func (o *Offer) Body(id chain.Hash) *chain.Batch {
-	if b := o.known[id]; b != nil {
-		return b.body
+	if b := o.known[id]; b != nil && b.body != nil {
+		return b.body.Batch
 	}
 	return nil
 }

@@ -13,13 +13,19 @@ import (
 // maxHeaders go in one answer.
 const maxHeaders = 1024
 
+// A Body is an orphan's. Read has its payments from when it was checked, until a Reading takes them.
+type Body struct {
+	*chain.Batch
+	Read *ledger.Orphan
+}
+
 // A parted batch is an orphan that can no longer be carried.
 type parted struct {
 	id     chain.Hash
 	header chain.BatchHeader
 	// stored says that it is on disk, and body is one that has come from a peer and been checked.
 	stored bool
-	body   *chain.Batch
+	body   *Body
 	// size is the bytes of its content. Until it is in hand, that leaves out its transactions' own.
 	size int
 	// open is nil until it is read, and reviewed says that a ledger has since found payments in it that may yet enter.

@@ -168,7 +168,7 @@ func (r *rig) sendHeaders(from byte, headers []chain.BatchHeader) {
 func (r *rig) sendBatch(from chain.Key, header chain.BatchHeader, err error) (taken bool) {
 	r.cfg.Peers.Up(from, false)
 	if taken = r.Fetcher.OnBatch(from, header.ID()); taken {
-		r.Fetcher.BatchChecked(from, &chain.Batch{Header: header, Body: []byte{1}}, err)
+		r.Fetcher.BatchChecked(from, Body{Batch: &chain.Batch{Header: header, Body: []byte{1}}}, err)
 	}
 	r.Settle()
 	return taken
