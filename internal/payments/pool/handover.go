@@ -19,6 +19,8 @@ const (
 	mostLaps = 4
 	// A sender that moves frees reachPerMove times as many of the nonces after it.
 	reachPerMove = 4
+	// Of the payments that are on their way to an owner, the nearest keptOffers are offered too. That is about two turns' worth.
+	keptOffers = 1 << 14
 )
 
 // A payment's stop is the rank of the owner that has it, or one of these, at which it is offered to proposers.
@@ -246,7 +248,7 @@ func (h *handovers) hasMoreUnhanded(than int) bool {
 
 // moveOffersOn moves on the offered payments that are due at an owner, and ends the offers that have had their time.
 func (p *Pool) moveOffersOn(way Way, tooMany bool) {
-	h := &p.handovers
+	h, copies := &p.handovers, 0
 	for i := range inStretches(p, h.offered, warmOffers) {
 		o := &h.offered[i]
 		if o.isStale() {
@@ -263,8 +265,36 @@ func (p *Pool) moveOffersOn(way Way, tooMany bool) {
 			p.moveOn(o.entry)
 		}
 		o.ended = (moves || moved) && (toOwner || p.isOverdue(o.at, 1))
+		if o.isCopy() {
+			copies++
+		}
+	}
+	if way == ToProposers && copies > 2*keptOffers {
+		h.endFarCopies()
 	}
 	h.offered = slices.DeleteFunc(h.offered, func(o offer) bool { return o.ended })
+}
+
+// isCopy reports that a payment is offered although an owner has it, or soon will.
+func (o offer) isCopy() bool {
+	return !o.isStale() && (o.stop >= 0 || o.stop == unhanded && o.queued()) && !isCancel(&o.Payment) && !o.IsVoid()
+}
+
+// endFarCopies keeps a backlog that does not make the chain busy from costing each beat and each turn a visit to it all.
+func (h *handovers) endFarCopies() {
+	var copies []*entry
+	for _, o := range h.offered {
+		if o.isCopy() {
+			copies = append(copies, o.entry)
+		}
+	}
+	kept := make(map[*entry]bool, keptOffers)
+	for _, e := range byDistance(copies)[:min(len(copies), keptOffers)] {
+		kept[e] = true
+	}
+	for i, o := range h.offered {
+		h.offered[i].ended = o.ended || o.isCopy() && !kept[o.entry]
+	}
 }
 
 func (p *Pool) moveOn(e *entry) {

@@ -112,6 +112,22 @@ func TestABeatCostsNoMoreAtTenTimesTheBacklog(t *testing.T) {
 	}
 }
 
+// Each beat and each turn visits all that is offered.
+func TestOnlyTheNearestOfAQuietChainsBacklogStayOffered(t *testing.T) {
+	r := newRig(t, roomy)
+	r.submit(0, run(1, 1, 5*keptOffers)...)
+	r.submit(0, pay(2, 0))
+	r.HandOver(0, ToProposers, keptOffers/2, &smallBatchOwners{})
+	if offered := r.Stats().Offered; offered > 2*keptOffers {
+		t.Errorf("%d stay offered", offered)
+	}
+	first, _ := r.Offers(0, ToProposers, 3)
+	expect(t, first, pay(2, 0), pay(1, 1), pay(1, 2))
+	if handed := r.handOver(0, false); len(handed[0]) < 5*keptOffers-smallBatch {
+		t.Errorf("only %d of the rest go on to their owner", len(handed[0]))
+	}
+}
+
 // The round would take seconds to come to any of these.
 func TestAnOrderThatMustWaitGoesOnAtOnceBehindALongBacklog(t *testing.T) {
 	for name, waits := range map[string]func(r *backlogRig) (waiting []chain.Payment, end func()){
