@@ -160,7 +160,7 @@ func (r *Replica) openSpreading() {
 		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress},
 		Pool: r.cfg.Pool, Packer: r.cfg.Store, Cores: r.cfg.Cores, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
 		Allows: r.basis.Anchor.Allows,
-	}, r.catchUp.Needs)
+	}, r.catchUp)
 }
 
 func (r *Replica) openChecker() {
@@ -169,6 +169,7 @@ func (r *Replica) openChecker() {
 		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: r.Fetch.Wants, OrphansPress: func() bool { return r.Orphans.Replay.RunsShort() },
+		Hastens: r.catchUp.Hastens, Read: r.cfg.Store.Batch,
 	})
 }
 

@@ -49,3 +49,11 @@ func TestBatchesFitTheQuorumThatALostSiteLeaves(t *testing.T) {
 		})
 	}
 }
+
+// One validator can do twice the usual rate and half of the rush's, or all of that if it puts the signatures off.
+func TestASiteLostAfterARushWaitsLittleForTheSlowestSurvivor(t *testing.T) {
+	t.Parallel()
+	if p99 := loseASiteAfterARush(t, 0, 4, func(*world) {}); p99 > 2*time.Second {
+		t.Errorf("the p99 is %s", describeWait(p99))
+	}
+}

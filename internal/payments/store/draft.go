@@ -17,6 +17,9 @@ var ErrStale = errors.New("the head is not where the draft can go on")
 // A Draft is a batch that is executed and hashed while its payments come. What it becomes depends only on its
 // parent, its two times and the order of the payments. It belongs to the Ledger lane, where several may be open.
 type Draft struct {
+	// Only, unless it is zero, is the one batch that Finish may save. It returns ErrStale for any other.
+	Only chain.BatchRef
+
 	store  *Store
 	parent chain.BatchHeader
 	ref    chain.BatchRef
@@ -209,6 +212,9 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	}
 	batch := d.sealer.Seal(d.ref, at, d.filling.Body, d.filling.IDs, preview.Root)
 	batch.Attached = attached
+	if !d.Only.ID.IsZero() && batch.Header.Ref() != d.Only {
+		return nil, ErrStale
+	}
 	if !d.store.has(batch.Header.ID()) {
 		written, err := d.store.batches.write(batch, d.record)
 		if err == nil {
@@ -232,6 +238,7 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 	if err != nil {
 		return nil, settled(d.ref)
 	}
+	again.Only = d.Only
 	again.reserve(d.Len())
 	entered, transactions := chain.Batch{Body: d.filling.Body}, d.filling.Transactions
 	var lot ledger.Lot

@@ -211,3 +211,18 @@ func TestNodesAtDifferentBlocksAgreeOnPackedPayments(t *testing.T) {
 		t.Fatalf("the payments differ after a snapshot: %v", err)
 	}
 }
+
+func TestADraftThatMayMakeOnlyOneBatchSavesNoOther(t *testing.T) {
+	w := worlds[0](t, 0, 0)
+	b := w.open(t, disk.NewMemory())
+	m := w.line(w.root, 1)[1]
+	for _, only := range []chain.BatchRef{{ID: chain.Hash{1}, Seq: 1}, m.ref()} {
+		d := must.Get(b.Begin(m.parent.ref(), m.Header.Time))
+		d.Only = only
+		w.appendAll(t, b, d, m.candidates, func() {})
+		_, err := d.Finish(m.Header.Time)
+		if right := only == m.ref(); (err == nil) != right || b.has(m.ref().ID) != right {
+			t.Errorf("for the right batch %t: it returns %v, and has saved it: %t", right, err, b.has(m.ref().ID))
+		}
+	}
+}

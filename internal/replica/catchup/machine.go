@@ -125,6 +125,8 @@ type Machine struct {
 	stall     stall
 	// landed says that the node has jumped to a snapshot and not caught up since, so it has no history to keep unbroken.
 	landed bool
+	// votes is as in the last Goal.
+	votes bool
 }
 
 // New returns a Machine that lacks nothing yet.
@@ -134,6 +136,7 @@ func New(cfg Config) *Machine {
 
 // Step asks for what the goal still lacks.
 func (m *Machine) Step(goal Goal) (work Work) {
+	m.votes = goal.Votes
 	m.pullLog()
 	work.Commits = m.pullCommits(goal)
 	m.fillGap(goal)

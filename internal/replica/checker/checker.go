@@ -29,6 +29,9 @@ type Config struct {
 	Wanted, Expected func(chain.BatchRef) bool
 	// OrphansPress reports that the next instalment lacks orphans.
 	OrphansPress func() bool
+	// Hastens reports that a batch may be executed before its signatures are checked. Read returns it once it is stored.
+	Hastens func(chain.BatchRef) bool
+	Read    func(chain.Hash) (*chain.Batch, error)
 	// Refetch says that every body that came was wrong, and Invalid that the batch itself is.
 	Refetch func(chain.BatchRef)
 	Invalid func(chain.BatchRef, error)
@@ -51,6 +54,7 @@ type Checker struct {
 	// orphans has the checks of those that the replay has fetched, by their senders.
 	orphans *jobs.Spare[chain.Key]
 	senders map[chain.Key]*sender
+	owed    owed
 }
 
 // A line is for a batch of the chain, or for an orphan that the replay has fetched.
@@ -110,6 +114,9 @@ func (c *Checker) settle(k *check) {
 	switch {
 	case !c.isChecking(k.ref):
 	case k.err == nil:
+		if k.hasty && k.whole.Len() > 0 {
+			c.Owe(k.ref)
+		}
 		c.cfg.Chain.Verified(k.whole)
 	case errors.Is(k.err, chain.ErrWrongBody) && k.whole.Header.Count > 0:
 		c.cfg.Chain.WrongBody(k.ref.ID)

@@ -27,6 +27,8 @@ type rig struct {
 	known                   *chainstate.State
 	isOld, wanted, expected bool
 	presses                 bool
+	hasty                   bool
+	stored                  map[chain.Hash]*chain.Batch
 	verified, refetched     int
 }
 
@@ -36,7 +38,7 @@ func (r *rig) Forged(claims []chain.Claim) []int {
 }
 
 func newRig() *rig {
-	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true}
+	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true, stored: map[chain.Hash]*chain.Batch{}}
 	r.Checker = New(Config{
 		Lot: lot, Cores: rigCores, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
 		Old:          func(chain.BatchRef) bool { return r.isOld },
@@ -45,6 +47,8 @@ func newRig() *rig {
 		OrphansPress: func() bool { return r.presses },
 		Refetch:      func(chain.BatchRef) { r.refetched++ },
 		Invalid:      func(ref chain.BatchRef, _ error) { r.known.Refuse(ref.ID) },
+		Hastens:      func(chain.BatchRef) bool { return r.hasty },
+		Read:         func(id chain.Hash) (*chain.Batch, error) { return r.stored[id], nil },
 	})
 	return r
 }
@@ -61,6 +65,7 @@ func (r *rig) batch(seq, forgedAt int) *chain.Batch {
 	}
 	whole := chain.NewBatch(chain.Hash{}, chain.BatchRef{Seq: uint64(seq)}, 0, body, chain.Hash{})
 	r.known.Note(whole.Header)
+	r.stored[whole.Header.ID()] = whole
 	return whole
 }
 

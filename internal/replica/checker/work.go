@@ -26,7 +26,9 @@ type check struct {
 	body Body
 	// hashed says that the hashes are known to be right.
 	hashed bool
-	err    error
+	// hasty says that its signatures are left for later.
+	hasty bool
+	err   error
 	// left are a long check's signatures that have yet to pass.
 	left    ledger.Signatures
 	running bool
@@ -61,7 +63,7 @@ func (k *check) open(chainID chain.Hash) bool {
 	if k.err == nil && !k.hashed {
 		k.err = k.whole.VerifyHashes(chainID)
 	}
-	return k.err == nil
+	return k.err == nil && !k.hasty
 }
 
 // startFresh checks a batch that a vote may be waiting for. One with over a lot of signatures is left
@@ -77,6 +79,7 @@ func (c *Checker) startFresh(k *check) {
 }
 
 func (c *Checker) openFresh(k *check) {
+	k.hasty = c.cfg.Hastens(k.ref)
 	c.cfg.Jobs.Beside(func() func() {
 		if k.open(c.cfg.ChainID) {
 			k.addSignatures(c.cfg.ChainID, &k.left)
@@ -98,6 +101,10 @@ func (c *Checker) Step() {
 		case k.running:
 		case !c.isChecking(k.ref) || k.left.Len() == 0:
 			c.takeLine(line{batch: k.ref.ID})
+			return true
+		case c.cfg.Hastens(k.ref):
+			k.hasty = true
+			c.settle(k)
 			return true
 		case c.cfg.Wanted(k.ref):
 			c.checkLot(k)
@@ -140,6 +147,7 @@ func (c *Checker) startOld() {
 	for c.oldJobs < most && len(c.old) > 0 {
 		size, signatures := 0, 0
 		for size < len(c.old) && signatures < oldSignatures {
+			c.old[size].hasty = c.cfg.Hastens(c.old[size].ref)
 			signatures += int(c.old[size].whole.Header.Count)
 			size++
 		}

@@ -37,6 +37,11 @@ func (t *Table) Silent(set *chain.Set, key chain.Key) bool {
 	})
 }
 
+// Dispensable reports that the other live voters are a quorum without this node.
+func (t *Table) Dispensable(set *chain.Set) bool {
+	return t.standsOut(set, t.self, func(key chain.Key) bool { return key == t.self })
+}
+
 // standsOut reports that a validator has a fault, and that a quorum of live voters is free of it.
 func (t *Table) standsOut(set *chain.Set, key chain.Key, faulty func(chain.Key) bool) bool {
 	return faulty(key) && set.IsQuorum(set.StakeOf(func(other chain.Key) bool {

@@ -33,7 +33,7 @@ func (r *Runs) forgetNeeds() {
 // is at work, runs that no batch waits for are left to the time of its votes. But that time does not grow with the load, so
 // a pile is checked meanwhile if there are cores to spare, in jobs that are too small to take them all. See journal/sudden-load.md.
 func (r *Runs) NextCheck(blockAtWork, hurry bool) Job {
-	if r.checking != nil || len(r.unchecked) == 0 {
+	if r.checking != nil || len(r.unchecked) == 0 || r.goal.InHaste() {
 		return nil
 	}
 	needed := slices.ContainsFunc(r.unchecked, func(held *run) bool { return held.needed })
@@ -84,8 +84,7 @@ func (r *Runs) nextInLine(waiting []*run, most int) (chosen []*run, count int) {
 	return chosen, count
 }
 
-// open runs off the loop. What it leaves out of a run is what every node's draft would skip.
-func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
+func (r *Runs) unpack(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 	lots, faults = make([]ledger.Lot, len(bodies)), make([]error, len(bodies))
 	starts, total := make([]int, len(bodies)), 0
 	for i, body := range bodies {
@@ -97,6 +96,12 @@ func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 			lots[i], faults[i] = ledger.NewLot(r.ChainID, payments, places), err
 		}
 	})
+	return lots, faults
+}
+
+// open runs off the loop. What it leaves out of a run is what every node's draft would skip.
+func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
+	lots, faults = r.unpack(bodies)
 	for i, lot := range lots {
 		// A run that a batch has come to has lost its first payment, so one look spares most runs the rest.
 		if lot.Len() > 0 && r.Pool.Unused(ledger.Lot{Payments: lot.Payments[:1], IDs: lot.IDs[:1]}).Len() == 0 {
@@ -126,6 +131,9 @@ func (r *Runs) finishCheck(lots []ledger.Lot, faults []error) {
 	r.checking = nil
 	r.dropEnded()
 }
+
+// AllChecked reports that no run which a batch may take waits for the cores, or has them.
+func (r *Runs) AllChecked() bool { return !r.uncheckedSince(r.Clock.Now().Add(-checkDelay)) }
 
 // uncheckedSince reports that a run that had arrived by some time is not yet ready for proposals.
 func (r *Runs) uncheckedSince(t chain.Time) bool {

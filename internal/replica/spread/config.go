@@ -85,13 +85,13 @@ type Machines struct {
 	KnownAccounts func() int
 }
 
-// New takes a test of whether the node is working toward a batch, whose parts are then executed whatever the round.
-func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
+// New returns machines that hold no payments.
+func New(cfg Config, goal Goal) Machines {
 	owners, forgers, known := &draw{turns: cfg.Turns}, newForgers(cfg), &knownAccounts{clock: cfg.Clock, packer: cfg.Packer}
 	runs, tray, traffic := newRuns(cfg, owners, forgers), newTray(cfg, forgers), &traffic{Config: cfg}
 	owner := newOwner(cfg, runs, known)
-	runs.traffic, owner.reach.traffic, tray.reach = traffic, traffic, &owner.reach
-	receiver := &Receiver{Config: cfg, needs: needs, runs: runs}
+	runs.goal, runs.traffic, owner.reach.traffic, tray.reach = goal, traffic, traffic, &owner.reach
+	receiver := &Receiver{Config: cfg, goal: goal, runs: runs}
 	return Machines{
 		Runs: runs, Tray: tray, Receiver: receiver, KnownAccounts: known.count,
 		Owner:    owner,

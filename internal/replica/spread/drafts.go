@@ -20,6 +20,8 @@ type Work struct {
 	Last   bool
 	// Proposer is the streamer if this part stands for its proposal, and otherwise zero.
 	Proposer chain.Key
+	// Only, unless it is zero, is the final batch that must come of the draft, since some of its payments are unchecked.
+	Only chain.BatchRef
 	// Draft is nil for a first part.
 	Draft    *store.Draft
 	Servings []*store.Serving
@@ -46,7 +48,7 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 	r.runs.forgetNeeds()
 	for _, s := range r.streams {
 		d := r.deliveryAt(s.at)
-		needed := d != nil && r.needs(d.tip())
+		needed := d != nil && r.goal.Needs(d.tip())
 		if s.ended || (s.at != r.Turns.Present() && !needed) || (d != nil && r.stageOf(d) != chainstate.Missing) {
 			continue
 		}
@@ -55,9 +57,15 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 				todo.Pulls = append(todo.Pulls, r.findRuns(s, p)...)
 			}
 		}
-		p := s.parts[s.next]
+		p, hasty := s.parts[s.next], needed && r.goal.Hastens(d.tip())
+		if hasty && !s.busy && p != nil && p.unchecked.Len() > 0 {
+			s.only, p.unchecked = d.tip(), ledger.Signatures{}
+		}
 		switch {
 		case s.busy || s.ended || p == nil || p.step == nil:
+		case hasty && len(p.unfound) > 0 && !p.lacking:
+			todo.Checks = append(todo.Checks, r.openUnchecked(s, p, d.tip()))
+		case p.unchecked.Len() > 0 && r.goal.InHaste():
 		case p.unchecked.Len() > 0:
 			todo.Checks = append(todo.Checks, r.checkLot(s, p))
 		case len(p.unfound) > 0:
@@ -105,7 +113,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for _, grant := range p.step.Grants {
 		s.rations = append(s.rations, &ledger.Ration{Overdrafts: int(grant.Overdrafts), Openings: int(grant.Openings)})
 	}
-	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns, withheld: p.step.Withheld}
+	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Only: s.only, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns, withheld: p.step.Withheld}
 	if p.step.Last && p.step.Proposes {
 		w.Proposer = s.streamer
 	}
@@ -122,7 +130,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 			s.readings = append(s.readings, reading{
 				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
 				toEnd: served.Read == served.Len(), whole: served.Read == served.Len() && len(served.Skipped) == 0, failed: served.Failed,
-				left: leftover{p.runs[i].lot, served.Skipped, served.Read},
+				left: leftover{p.runs[i].lot, served.Skipped, served.Read}, unchecked: !w.Only.ID.IsZero(),
 			})
 		}
 		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}

@@ -35,6 +35,8 @@ type stream struct {
 	rations        []*ledger.Ration
 	readings       []reading
 	standIns       map[pack.Slot]spelledStandIn
+	// only is the one batch that it may make, once it has taken payments unchecked. It is otherwise zero.
+	only chain.BatchRef
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
 	// read counts the payments that the draft has been given, and took is how long they needed.

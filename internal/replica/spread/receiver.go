@@ -27,8 +27,7 @@ const (
 // A Receiver rebuilds proposed batches from shards and parts, and relays its share of them.
 type Receiver struct {
 	Config
-	// needs reports that the node is working toward holding a batch.
-	needs      func(chain.BatchRef) bool
+	goal       Goal
 	deliveries []*delivery
 	streams    []*stream
 	runs       *Runs

@@ -33,6 +33,8 @@ type rig struct {
 	Machines
 	nonces   map[chain.Key]uint64
 	verified int
+	// final is the batch that the node is hastening to, or zero.
+	final chain.BatchRef
 }
 
 func newRig(stakes ...chain.Stake) *rig { return newRigOf(self, maxBatch, stakes...) }
@@ -45,7 +47,7 @@ func newRigOf(key chain.Key, batch int, stakes ...chain.Stake) *rig {
 		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r, Packer: r, Allows: func(release.Protocol) bool { return true },
 	}
 	r.cfg.Pool = pool.New(chain.Hash{}, r, pool.DefaultLimit(batch), time.Second)
-	r.Machines = New(r.cfg, func(chain.BatchRef) bool { return false })
+	r.Machines = New(r.cfg, r)
 	r.Runs.Settle(r.state.Head().Tip)()()
 	return r
 }
@@ -59,6 +61,10 @@ func (r *rig) Present() chain.Position {
 }
 func (r *rig) Set() *chain.Set                                 { return r.Net.Set }
 func (r *rig) FirstUp(h chain.Height, _ chain.Round) chain.Key { return peerstest.Key(int(h)) }
+
+func (r *rig) Needs(ref chain.BatchRef) bool   { return ref == r.final }
+func (r *rig) Hastens(ref chain.BatchRef) bool { return ref == r.final }
+func (r *rig) InHaste() bool                   { return !r.final.ID.IsZero() }
 
 func (r *rig) Level() bool { return true }
 

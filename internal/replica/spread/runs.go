@@ -14,6 +14,7 @@ const maxRunBytes = MaxRun*ledger.MaxCompactBytes + 16
 // They belong to no round, height or fork. They are only a cache: no validity rule depends on them.
 type Runs struct {
 	Config
+	goal    Goal
 	owners  *draw
 	forgers *forgers
 	traffic *traffic

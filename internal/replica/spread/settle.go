@@ -55,6 +55,8 @@ type reading struct {
 	// toEnd says that the batch had room for all of it, and whole that all of it entered.
 	toEnd, whole bool
 	left         leftover
+	// unchecked says that the leftover may have a forgery, so that it must not go back to the run.
+	unchecked bool
 }
 
 // A leftover is the payments of a lot that a batch skipped, and those from unread on.
@@ -82,9 +84,13 @@ func (r *Runs) Settle(tip chain.BatchRef) Job {
 	var doubtful []*run
 	var left []leftover
 	for _, read := range readings {
-		if !read.whole && read.run.lot != nil {
-			doubtful, left = append(doubtful, read.run), append(left, read.left)
+		if read.whole || read.run.lot == nil {
+			continue
 		}
+		if read.unchecked {
+			read.left = leftover{lot: *read.run.lot}
+		}
+		doubtful, left = append(doubtful, read.run), append(left, read.left)
 	}
 	if !exact {
 		for _, held := range r.mayHaveFed(tip) {

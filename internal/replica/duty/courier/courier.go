@@ -69,6 +69,9 @@ func (c *Courier) Step() {
 		c.RunBeside(s.Tray.NextCheck())
 		c.RunBeside(s.Owner.NextCheck())
 	}
+	if c.Checker.Owes() && !finishing && c.hasTimeToSpare() {
+		c.Checker.CheckOwed()
+	}
 	c.RunAndSend(s.Runs.NextResend(c.Planner))
 	round := c.offeringRound()
 	c.SendEach(s.Witness.Next(round))
@@ -81,6 +84,11 @@ func (c *Courier) Step() {
 		}
 		c.RunAndSend(s.Owner.NextBeat(round, c.Planner))
 	}
+}
+
+// hasTimeToSpare reports that this node has no work left for a block, and that one would not wait for it anyway.
+func (c *Courier) hasTimeToSpare() bool {
+	return c.Ledger.RestsAtHead() && !c.Carrying() && c.Spread.Runs.AllChecked() && c.Peers.Dispensable(c.Height.Set)
 }
 
 // worksOnLateBlock reports that the cores have work which a block is waiting for, past its time.

@@ -51,6 +51,7 @@ func (c *Courier) executePart(work spread.Work) {
 		}
 		if err == nil && work.Last {
 			c.Log.Debug("batch executed", "seq", work.Parent.Seq+1, "payments", draft.Len())
+			draft.Only = work.Only
 			built, err = draft.Finish(work.Time)
 		}
 		if errors.Is(err, store.ErrSettled) || errors.Is(err, store.ErrStale) || errors.Is(err, store.ErrNotFound) {
@@ -61,6 +62,9 @@ func (c *Courier) executePart(work spread.Work) {
 		c.Speed.Note(work.Done(draft, built, refusal, c.Speed.LastJob()))
 		if built == nil {
 			return
+		}
+		if !work.Only.ID.IsZero() {
+			c.Checker.Owe(work.Only)
 		}
 		c.Stored(built)
 		switch {
