@@ -11,6 +11,8 @@ import (
 const (
 	// One large batch makes many nodes late. If they all gave their senders up, the copies would make the next batch larger still.
 	trailingFor = 2 * time.Second
+	// But one that has worked on them for all of outrunAfter, and still lacks over outrunBy, would miss its turn anyway.
+	outrunAfter, outrunBy = time.Second, 2
 	// A node that was behind stays slow for as long again, up to longestRest. One that can't keep up often catches up by a snapshot.
 	longestRest = 30 * time.Second
 )
@@ -21,6 +23,8 @@ type Trail struct {
 	lacked []committed
 	// These are the first and last sightings of a late batch in the newest spell.
 	firstLate, lastLate chain.Time
+	// busySince is when the cores became all that committed batches wait for, or 0.
+	busySince chain.Time
 }
 
 type committed struct {
@@ -46,6 +50,11 @@ func (a *Trail) Slow(clock *alarm.Alarm, head, held uint64, waitsForCores bool) 
 	}
 	if len(a.lacked) > 0 && (waitsForCores || a.lasted()) && clock.Reached(a.lacked[0].at.Add(lateAfter)) {
 		a.firstLate, a.lastLate = cmp.Or(a.firstLate, now), now
+	}
+	if a.busySince = cmp.Or(a.busySince, now); len(a.lacked) == 0 || !waitsForCores {
+		a.busySince = 0
+	} else if head > held+outrunBy && clock.Reached(a.busySince.Add(outrunAfter)) {
+		a.firstLate, a.lastLate = min(cmp.Or(a.firstLate, now), now.Add(-trailingFor)), now
 	}
 	return a.lasted()
 }

@@ -38,3 +38,24 @@ func TestWhenATrailMakesANodeSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatBlocksOutrunIsSlowAfterASecondOfItsOwnWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		// It lacks so many batches, and waits for its link once in so many milliseconds.
+		lacks, linkEvery uint64
+		slow             bool
+	}{
+		"it is outrun":             {3, 5000, true},
+		"one large batch is late":  {2, 5000, false},
+		"batches are kept from it": {3, 500, false},
+	} {
+		var a Trail
+		var clock alarm.Alarm
+		for ms := uint64(100); ms <= 1500; ms += 100 {
+			clock.Set(chain.Time(ms))
+			if slow := a.Slow(&clock, ms+c.lacks, ms, ms%c.linkEvery != 0); slow != (c.slow && ms > 1000) {
+				t.Errorf("%s: at %d ms, slow is %t", name, ms, slow)
+			}
+		}
+	}
+}

@@ -110,6 +110,5 @@ func (m *Meter) NoteOwnPace() {
 // nextWaitsForCores reports that all of the next batch to execute has come.
 func (m *Meter) nextWaitsForCores() bool {
 	next, known := m.CatchUp.Next()
-	stage := m.Chain.Batch(next.ID).Stage
-	return known && (m.Spread.Receiver.Assembled(next) || (stage >= chainstate.Checking && stage <= chainstate.Adding))
+	return known && (m.Spread.Receiver.Assembled(next) || m.Chain.Batch(next.ID).InHand())
 }
