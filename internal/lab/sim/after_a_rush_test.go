@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // loseASiteAfterARush has one validator take longer than the others by some share. A second after a rush a
@@ -53,7 +55,17 @@ func TestBatchesFitTheQuorumThatALostSiteLeaves(t *testing.T) {
 // One validator can do twice the usual rate and half of the rush's, or all of that if it puts the signatures off.
 func TestASiteLostAfterARushWaitsLittleForTheSlowestSurvivor(t *testing.T) {
 	t.Parallel()
-	if p99 := loseASiteAfterARush(t, 0, 4, func(*world) {}); p99 > 2*time.Second {
-		t.Errorf("the p99 is %s", describeWait(p99))
+	p99 := loseASiteAfterARush(t, 0, 4, func(*world) {})
+	if t.Logf("the p99 is %s", describeWait(p99)); p99 > 2*time.Second {
+		t.Error("that is too long")
 	}
+}
+
+func TestOpenASiteLostAfterARushWaitsForASurvivorThatCannotHasten(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if p99 := loseASiteAfterARush(t, 0, 4, func(w *world) { w.holdProofs() }); p99 > 2*time.Second {
+		wrong = fmt.Errorf("the p99 to a commit was %s in the 10 s after the loss", describeWait(p99))
+	}
+	openbug.Expect(t, wrong)
 }
