@@ -104,6 +104,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [busy-quick-blocks](busy-quick-blocks.md): what holds 25,000 a second back among 150, and the peak beside the last release.
 - [sudden-load](sudden-load.md): why a rush stalled a quiet chain, the budget for offers, and what holds 100,000 a second back.
 - [a-batchs-limit](a-batchs-limit.md): a batch fits the speeds that its proposer and a quorum have measured.
+- [after-a-rush](after-a-rush.md): a validator that is behind executes final batches before it checks their signatures; why pacing lost.
 - [tracks](tracks.md): collectors that follow distance, for votes, batches and runs.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.
