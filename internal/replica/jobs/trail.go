@@ -51,7 +51,8 @@ func (a *Trail) Slow(clock *alarm.Alarm, head, held uint64, waitsForCores bool) 
 	if len(a.lacked) > 0 && (waitsForCores || a.lasted()) && clock.Reached(a.lacked[0].at.Add(lateAfter)) {
 		a.firstLate, a.lastLate = cmp.Or(a.firstLate, now), now
 	}
-	if a.busySince = cmp.Or(a.busySince, now); len(a.lacked) == 0 || !waitsForCores {
+	a.busySince = cmp.Or(a.busySince, now)
+	if len(a.lacked) == 0 || !waitsForCores {
 		a.busySince = 0
 	} else if head > held+outrunBy && clock.Reached(a.busySince.Add(outrunAfter)) {
 		a.firstLate, a.lastLate = min(cmp.Or(a.firstLate, now), now.Add(-trailingFor)), now

@@ -28,7 +28,8 @@ func (r *Receiver) openUnchecked(s *stream, p *part, final chain.BatchRef) Job {
 		bodies[k] = runs[k].body
 		s.named += max(runs[k].count(), 1)
 	}
-	if r.limitNamed(s); s.ended {
+	r.limitNamed(s)
+	if s.ended {
 		return nil
 	}
 	s.busy, s.only, p.unfound = true, final, nil
