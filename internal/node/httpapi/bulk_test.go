@@ -32,11 +32,11 @@ func TestABinaryBodyGetsTheOutcomesThatJSONDoes(t *testing.T) {
 	committed, forged := n.Pay(1, 0, 1, 0), n.Pay(0, 1, 5, 1)
 	forged.Amount++
 	n.Commit(committed)
-	payments := []chain.Payment{forged, n.Pay(0, 1, 5, 0), committed, n.Pay(2, 1, 5, 1<<40), forged}
+	payments := []chain.Payment{forged, n.Pay(0, 1, 5, 0), committed, n.Pay(2, 1, 5, 1<<40), forged, committed}
 	body := n.postAs("Application/vnd.kestrel.payments; v=1", inBinary(payments...)).Body.Bytes()
 	var answer api.BulkAnswer
 	var generic any
-	if json.Unmarshal(body, &answer) != nil || json.Unmarshal(body, &generic) != nil || len(answer.Refused) != 2 || len(answer.Known) != 1 || n.pooled() != 1 {
+	if json.Unmarshal(body, &answer) != nil || json.Unmarshal(body, &generic) != nil || len(answer.Refused) != 2 || len(answer.Known) != 2 || n.pooled() != 1 {
 		t.Fatalf("got %s, with %d in the pool", body, n.pooled())
 	}
 	if err := spec().Components.Schemas["BulkAnswer"].Value.VisitJSON(generic); err != nil {

@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -78,8 +79,21 @@ func malformed(cause error) *api.Error {
 	return api.Refuse(api.CodeMalformedPayment, "%v", cause)
 }
 
+// answerBulk adds the receipts by hand, since encoding/json would read each one again.
 func answerBulk(outcomes []api.Outcome) ([]byte, error) {
-	return json.Marshal(api.NewBulkAnswer(outcomes))
+	rest := api.NewBulkAnswer(outcomes)
+	known := rest.Known
+	rest.Known = nil
+	answer, err := json.Marshal(rest)
+	if err != nil || len(known) == 0 {
+		return answer, err
+	}
+	answer = append(slices.Grow(answer[:len(answer)-1], 300*len(known)), `,"known":[`...)
+	for i := range known {
+		answer = strconv.AppendInt(append(answer, `{"place":`...), int64(known[i].Place), 10)
+		answer = append(known[i].Receipt.AppendJSON(append(answer, `,"receipt":`...)), "},"...)
+	}
+	return append(answer[:len(answer)-1], "]}"...), nil
 }
 
 func parseBulk(body []byte) (*post, error) {

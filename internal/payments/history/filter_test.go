@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -135,4 +136,14 @@ func TestABlockIsAnnouncedWhileAReceiptIsRead(t *testing.T) {
 	if height := c.History.Chain().Height; height != chain.Height(6+len(ids)) {
 		t.Errorf("the height is %d", height)
 	}
+}
+
+// A filter that was saved with other bits would pass its checksum and hide payments. So a new way to set them needs a new name.
+func TestSavedFiltersKeepTheirMeaning(t *testing.T) {
+	c, ids := goldenChain(t)
+	c.IndexDir = load(string(must.Get(os.ReadFile("testdata/index-v4.txt"))))
+	if r := countReads(c); len(filtersIn(r)) != 2 || r.writes.Load() != 0 {
+		t.Errorf("the start wrote %d times, and left %v", r.writes.Load(), filtersIn(r))
+	}
+	wantAll(t, c.History, ids, chain.StatusCommitted)
 }
