@@ -20,6 +20,8 @@ The workers for lookups were not used, since wallets wait for their new payments
 
 Only the newest 128 MiB are kept, which is over twice the default retention. A search still reads one page of each older run that it passes, so an unknown ID costs more at a node that keeps over 25 million plain payments.
 
-**A receipt is read with no lock held.** An entry never changes, so a search lists its pages under the lock, reads without it, and takes the lock again to ask where the batch stands. Anything unusual falls back to the search under the lock. A call that waits keeps what it has read, so the step from `committed` to `final` reads nothing. A post's resends are read eight at a time, and a transaction's fee comes in the same read as its lead.
+**A receipt is read with no lock held.** An entry never changes, so a search lists its pages under the lock, reads without it, and takes the lock again to ask where the batch stands. Anything unusual falls back to the search under the lock. A call that waits keeps what it has read, so the step from `committed` to `final` reads nothing. A transaction's fee comes in the same read as its lead.
+
+**The disk is asked for a post's entries all at once.** Eight goroutines were tried first, and did little, since a process with two cores blocks in about two reads at a time. On a busy virtual machine, 10,000 reads of cold pages took 0.9 to 1.0 s in turn, and 0.5 s with 8, 32 or 128 goroutines. With `posix_fadvise` for 320 at a time they took 0.1 s, and a sixth of the CPU.
 
 **The table by ID stays in the page cache.** With the filters alone the storm read nearly all of it from the disk, 4 KB at a time.

@@ -25,4 +25,6 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+	// Expect says that some bytes will soon be read. It does not wait, so the disk can fetch many at once.
+	Expect(offset, size int64)
 }

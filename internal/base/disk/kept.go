@@ -130,6 +130,12 @@ func (f *keptFile) ReadAt(data []byte, offset int64) (int, error) {
 	return f.file.ReadAt(data, offset)
 }
 
+func (f *keptFile) Expect(offset, size int64) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	f.file.Expect(offset, size)
+}
+
 func (f *keptFile) Size() (int64, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()

@@ -259,6 +259,8 @@ func (f *memoryFile) change(op Op, do func()) error {
 	})
 }
 
+func (f *memoryFile) Expect(_, _ int64) {}
+
 func (f *memoryFile) Size() (int64, error) {
 	f.dir.mu.Lock()
 	defer f.dir.mu.Unlock()

@@ -220,6 +220,14 @@ func (l *Log) ReadUnchecked(ref Ref, offset int, buf []byte) error {
 	return l.withSegment(ref, func(s *segment) error { return s.read(buf, ref.Offset+frameBytes+int64(offset)) })
 }
 
+// Expect is as disk.File's, for some bytes of a record.
+func (l *Log) Expect(ref Ref, offset, size int) {
+	_ = l.withSegment(ref, func(s *segment) error { // the read will find that it was dropped
+		s.file.Expect(ref.Offset+frameBytes+int64(offset), int64(size))
+		return nil
+	})
+}
+
 func (l *Log) withSegment(ref Ref, use func(*segment) error) error {
 	l.listing.RLock()
 	defer l.listing.RUnlock()

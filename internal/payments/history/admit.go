@@ -77,7 +77,7 @@ func (h *History) StartAdmission(now chain.Time, lot Sighted) *Admission {
 			mayBeKnown = append(mayBeKnown, i)
 		}
 	})
-	readAllAhead(a.watches)
+	h.readAllAhead(lot)
 	for _, i := range mayBeKnown {
 		known, err := a.watches[i].Receipt()
 		if lacksHistory(err) {

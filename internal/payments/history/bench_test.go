@@ -54,6 +54,8 @@ func (m *madeUpStore) Entries(id chain.Hash, first, count int) (body []byte, err
 	return body, nil
 }
 
+func (m *madeUpStore) ExpectEntries(chain.Hash, int, int) {}
+
 func (m *madeUpStore) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: m.head.Seq * uint64(m.perBlock) / 10}, true, m.head
 }

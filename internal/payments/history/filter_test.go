@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/tx"
 )
 
@@ -21,7 +22,7 @@ import (
 type reads struct {
 	disk.Dir
 	history.Store
-	calls, writes atomic.Int64
+	calls, writes, expected atomic.Int64
 	// during is called in each read of entries.
 	during func()
 }
@@ -54,6 +55,8 @@ func (r *reads) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	r.during()
 	return r.Store.Entries(id, first, count)
 }
+
+func (r *reads) ExpectEntries(chain.Hash, int, int) { r.expected.Add(1) }
 
 func (r *reads) of(do func()) int64 {
 	before := r.calls.Load()
@@ -91,6 +94,29 @@ func TestAReceiptTakesTwoReadsWhateverCameAfterIt(t *testing.T) {
 	})
 	if got != 0 || r.writes.Load() != 0 {
 		t.Errorf("unknown payments took %d reads, and the start %d writes", got, r.writes.Load())
+	}
+}
+
+func TestTheDiskIsAskedForAllOfAPostsResendsAtOnce(t *testing.T) {
+	c := historytest.New(2, start)
+	var resent []chain.Payment
+	for nonce := range uint64(20) {
+		resent = append(resent, c.Pay(0, 1, 1, nonce))
+		c.Commit(resent[nonce])
+	}
+	must.Pass(t, c.History.Close())
+	r := countReads(c)
+	r.during = func() {
+		if got := r.expected.Load(); got != 20 {
+			t.Fatalf("it waits for one while %d are asked for", got)
+		}
+	}
+	var answers []history.Answer
+	got := r.of(func() {
+		answers = c.History.StartAdmission(c.Now, c.History.Sight(ledger.NewLot(c.ChainID, resent, nil))).End(history.PendingRoom)
+	})
+	if got != 40 || slices.ContainsFunc(answers, func(a history.Answer) bool { return a.Receipt.Status != chain.StatusCommitted }) {
+		t.Errorf("%d reads gave %+v", got, answers)
 	}
 }
 

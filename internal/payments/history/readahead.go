@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"sync"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
@@ -11,8 +10,8 @@ import (
 const (
 	// entriesAtOnce is a lead and its first postings, which have its fee.
 	entriesAtOnce = 4
-	// readers is how many of a post's payments are read at once, since a slow disk takes little longer for several.
-	readers = 8
+	// readTogether is how many of a post's payments the disk is asked for at once.
+	readTogether = 256
 )
 
 // A reading is a payment as it is stored. It stays true wherever its batch comes to stand.
@@ -23,7 +22,7 @@ type reading struct {
 	// fee is a transaction's, and failedBefore as in a Record.
 	fee          uint64
 	failedBefore bool
-	// transaction is a lead's, if that was in no block when it was read.
+	// transaction is a lead's, if it was posted or was in no block when it was read.
 	transaction *tx.Signed
 }
 
@@ -57,40 +56,86 @@ func (w *Watch) readAhead() {
 	if w.read != nil {
 		return
 	}
+	if at, found := w.followTrail(w.startTrail()); found {
+		w.read = w.h.readIfIs(w.id, at, nil)
+	}
+}
+
+// readAllAhead is readAhead for the payments of a lot that may be found. The disk is told of each step's reads before any is waited for.
+func (h *History) readAllAhead(lot Sighted) {
+	var unread []int
+	for i := range lot.watches {
+		if !lot.watches[i].absent {
+			unread = append(unread, i)
+		}
+	}
+	for some := range slices.Chunk(unread, readTogether) {
+		trails, places := make([]trail, len(some)), make([]place, len(some))
+		for n, i := range some {
+			trails[n] = lot.watches[i].startTrail()
+			if pages := trails[n].pages; len(pages) > 0 && pages[0].file != nil {
+				pages[0].file.Expect(int64(pages[0].from), int64(pages[0].to-pages[0].from))
+			}
+		}
+		for n, i := range some {
+			if at, found := lot.watches[i].followTrail(trails[n]); found {
+				places[n] = at
+				h.store.ExpectEntries(at.batch.ID, int(at.index), at.entriesToRead())
+			}
+		}
+		for n, i := range some {
+			if places[n].batch != nil {
+				lot.watches[i].read = h.readIfIs(lot.IDs[i], places[n], lot.Payments[i].Attached)
+			}
+		}
+	}
+}
+
+// A trail is the pages that may have a payment, newest first.
+type trail struct {
+	pages []candidate
+	tag   uint32
+	// cold is the watch as it will be if none has.
+	cold Watch
+}
+
+func (w *Watch) startTrail() trail {
 	h, s := w.h, search{table: byID, key: w.id, first: w.fromRun, last: lastRun, backward: true}
 	at := h.index.locate(byID, &s.key)
+	t := trail{tag: at.tag, cold: *w}
 	h.mu.RLock()
-	var pages []candidate
+	defer h.mu.RUnlock()
 	if !w.isAbsent() {
 		for page := range h.index.candidates(s, at) {
 			page.slots = slices.Clone(page.slots) // the open run's are used again
-			pages = append(pages, page)
+			t.pages = append(t.pages, page)
 		}
 	}
-	after := *w
-	after.foundNothing()
-	h.mu.RUnlock()
+	t.cold.foundNothing()
+	return t
+}
 
+// followTrail returns the newest place that has the payment's tag.
+func (w *Watch) followTrail(t trail) (newest place, found bool) {
 	var buffer []byte
-	visit := func(at place) bool {
-		w.read = h.readIfIs(w.id, at)
-		return false
-	}
-	for _, page := range pages {
+	for _, page := range t.pages {
 		var err error
 		if page.file != nil {
 			page.slots, err = page.read(page.file, &buffer)
 		}
-		if err != nil || !readPage(page.run, page.slots, at.tag, true, visit) {
-			return
+		if err != nil || !readPage(page.run, page.slots, t.tag, true, func(at place) bool { newest = at; return false }) {
+			return newest, err == nil
 		}
 	}
-	*w = after
+	*w = t.cold
+	return newest, false
 }
 
-// readIfIs returns nil unless the payment at a place can be read, and has the ID.
-func (h *History) readIfIs(id chain.Hash, at place) *reading {
-	body, err := h.store.Entries(at.batch.ID, int(at.index), int(min(entriesAtOnce, at.batch.count-at.index)))
+func (at place) entriesToRead() int { return int(min(entriesAtOnce, at.batch.count-at.index)) }
+
+// readIfIs returns nil unless the payment at a place can be read, and has the ID. A transaction that was posted spares reading its bytes.
+func (h *History) readIfIs(id chain.Hash, at place, posted *chain.Attachment) *reading {
+	body, err := h.store.Entries(at.batch.ID, int(at.index), at.entriesToRead())
 	if err != nil {
 		return nil
 	}
@@ -106,7 +151,9 @@ func (h *History) readIfIs(id chain.Hash, at place) *reading {
 		p, _, err := h.readStored(place{batch: at.batch, index: index}, true)
 		return p, err
 	})
-	if err == nil && r.payment.IsLead() && h.isOrphan(at.batch) {
+	if posted != nil {
+		r.transaction = tx.Of(&chain.Payment{Attached: posted})
+	} else if err == nil && r.payment.IsLead() && h.isOrphan(at.batch) {
 		r.transaction, err = h.storedTransaction(at)
 	}
 	if err != nil {
@@ -123,25 +170,3 @@ func (h *History) isOrphan(b *batch) bool {
 
 // isAt reports that a reading, which may be nil, spares a search the reading of a place. It needs the lock.
 func (r *reading) isAt(at place) bool { return r != nil && r.at == at && !at.batch.gone }
-
-// readAllAhead is readAhead for the watches that may find something.
-func readAllAhead(watches []Watch) {
-	var unread []*Watch
-	for i := range watches {
-		if !watches[i].absent {
-			unread = append(unread, &watches[i])
-		}
-	}
-	if len(unread) < readers {
-		return
-	}
-	var wg sync.WaitGroup
-	for share := range slices.Chunk(unread, (len(unread)+readers-1)/readers) {
-		wg.Go(func() {
-			for _, w := range share {
-				w.readAhead()
-			}
-		})
-	}
-	wg.Wait()
-}

@@ -268,6 +268,15 @@ func (s *batchStore) entries(id chain.Hash, first, count int) ([]byte, error) {
 	return body[first%groupEntries*chain.EntrySize:][:count*chain.EntrySize], nil
 }
 
+// expect begins the reads that entries will make.
+func (s *batchStore) expect(id chain.Hash, first, count int) {
+	if stored, err := s.locate(id); err == nil {
+		from, to := first/groupEntries, (first+count+groupEntries-1)/groupEntries
+		s.log.Expect(stored.record, bodyOffset+from*groupBytes, (to-from)*groupBytes)
+		s.log.Expect(stored.record, bodyOffset+int(stored.header.Count)*chain.EntrySize+4*from, 4*(to-from))
+	}
+}
+
 // beyond walks back from tip over retainBytes of batches, and returns the Seq
 // that it reaches, or 0 if history runs out first.
 func (s *batchStore) beyond(tip chain.BatchRef, retainBytes int64) uint64 {

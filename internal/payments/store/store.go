@@ -143,6 +143,9 @@ func (b *Store) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	return body, b.noteDamage(id, err)
 }
 
+// ExpectEntries has the disk fetch what Entries will read, and does not wait.
+func (b *Store) ExpectEntries(id chain.Hash, first, count int) { b.batches.expect(id, first, count) }
+
 // Head returns an account in the head state, which is the one after batch at.
 func (b *Store) Head(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
 	return b.head.Load().Account(address)
