@@ -46,7 +46,8 @@ func (w *orderWaste) endBlock(now chain.Time) {
 	w.lately, w.wary = 0, now < w.waryUntil
 }
 
-// goRoundOrders looks at each order once at most. One that leaves earns a look at one that stays, and one that is set aside costs nothing.
+// goRoundOrders looks at each order once at most. One that leaves earns a look at one that stays.
+// One that is set aside costs nothing, and nor does one that a hurried round frees.
 func (p *Pool) goRoundOrders(s *sweeping, broken bool) {
 	sweep := &p.orders.sweep
 	p.mu.Lock()
@@ -65,17 +66,18 @@ func (p *Pool) goRoundOrders(s *sweeping, broken bool) {
 	}
 	sweep.run(count, sweep.pace(s, count, broken, mostSwept), func(most, budget int) (visited, spent int) {
 		var entries []*entry
-		wasAside := map[*entry]bool{}
+		type plight struct{ aside, waits bool }
+		plightOf, was := func(e *entry) plight { return plight{e.aside, sweep.hurried > 0 && e.mustWait()} }, map[*entry]plight{}
 		visited = p.takeComing(most, budget, func(e *entry) {
 			entries, spent = append(entries, e), spent-ledger.JudgingCost(&e.Payment)
-			if e.aside {
-				wasAside[e] = true
+			if its := plightOf(e); its != (plight{}) {
+				was[e] = its
 			}
 		})
 		p.sweepOrders(s, entries, p.standingsOf, func(e *entry) {
 			sweep.coming.push(e)
 			spent += ledger.JudgingCost(&e.Payment)
-			if !e.aside || wasAside[e] {
+			if plightOf(e) == was[e] {
 				spent += ledger.JudgingCost(&e.Payment)
 			}
 		})

@@ -33,7 +33,7 @@ func (p *Pool) FollowHead(now, dated chain.Time) (sweepDue bool) {
 	p.followOpenings(dated)
 	p.replaced, sweepDue = 0, p.counts.Waiting > shortQueue
 	p.mu.Unlock()
-	p.trail.moveTo(p.headAt())
+	p.trail.moveTo(p.headAt(), bars{p.Rules(), p.reserved.Load(), p.unheard.Load(), p.unread.Load()})
 	p.sweptFor.Store(int64(now))
 	if p.sweepsOwed.Add(1) > 1 {
 		return false // the one under way goes round again
@@ -63,7 +63,7 @@ type sweeping struct {
 
 // A round goes through the senders, or the orders.
 type round struct {
-	// hurried are to be visited at the highest pace, since the head has moved by batches that were not noted.
+	// hurried are to be visited at the highest pace, since the trail does not show all that has changed.
 	hurried int
 	// debt is what was spent beyond earlier shares, as on one long chain.
 	debt int

@@ -201,3 +201,44 @@ func TestASweepThatComesAfterAResetKeepsWhatThatTookBack(t *testing.T) {
 		t.Errorf("%d wait, want %d", r.pool.Stats().Waiting, len(waiting))
 	}
 }
+
+func TestAllThatAReplayHeldUpGoesOnWithItsEnd(t *testing.T) {
+	r := newBacklogRig(t)
+	r.pool.reserve(r.Transfer(2, "revoked", 1))
+	waiting := historytest.Backlogs()[4].Make(r.Chain, 5000)
+	r.take(waiting)
+	if run := r.cut(roomy, 0); len(run) > 0 {
+		t.Fatalf("%d are spread too soon", len(run))
+	}
+	for range 100 {
+		r.block()
+	}
+	r.pool.Reserve(nil)
+	r.block()
+	if run := r.cut(roomy, 0); len(run) != len(waiting) {
+		t.Errorf("%d of %d are spread", len(run), len(waiting))
+	}
+}
+
+// At its usual pace the round would take 16 s to come to the last of them.
+func TestTransactionsThatCannotEnterLeaveTheRoomAsSoonAsTheyAreStuck(t *testing.T) {
+	const room = 120_000
+	r := newBacklogRig(t)
+	r.pool.limit, r.pool.leastLimit = room, room
+	var junk []chain.Payment
+	for i := range room / 3 {
+		junk = append(junk, r.Transfer(i%6, fmt.Sprint(i), 2*historytest.Balance))
+	}
+	r.pool.SubmitLot(r.Now, r.lot(junk...), make([]error, len(junk)))
+	if posted := r.pool.Stats().Posted; posted < room/2 {
+		t.Fatalf("the room has only %d", posted)
+	}
+	for range 70 {
+		r.pool.Reached(r.Now, true)
+		r.pool.HandOver(r.Now, ToOwners, 0, &fourOwners{})
+		r.block()
+	}
+	if posted := r.pool.Stats().Posted; posted >= room/2 {
+		t.Errorf("%d still crowd the room after 7 s", posted)
+	}
+}

@@ -19,8 +19,16 @@ type trail struct {
 	// stored may yet be followed. The head has passed the followed ones since the last sweep.
 	stored, followed []*chain.Batch
 	at               chain.BatchRef
-	// broken says that it has also moved in some other way.
+	bars             bars
+	// broken says that it has also moved in some other way, or that the bars have changed.
 	broken bool
+}
+
+// bars are what can hold up anybody's payments.
+type bars struct {
+	rules           *chain.LedgerRules
+	reserved        *reservations
+	unheard, unread uint64
 }
 
 // NoteStored takes each batch that the head may move to. Without them a long queue is swept as a whole.
@@ -44,7 +52,7 @@ func entriesOf(batches []*chain.Batch) (count int) {
 	return count
 }
 
-func (t *trail) moveTo(head chain.BatchRef) {
+func (t *trail) moveTo(head chain.BatchRef, now bars) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	at := head
@@ -53,7 +61,8 @@ func (t *trail) moveTo(head chain.BatchRef) {
 			t.followed, at = append(t.followed, b), b.Header.ParentRef()
 		}
 	}
-	t.broken, t.at = t.broken || at != t.at || t.at == chain.BatchRef{}, head
+	t.broken = t.broken || at != t.at || t.at == chain.BatchRef{} || now != t.bars
+	t.at, t.bars = head, now
 	t.stored = slices.DeleteFunc(t.stored, func(b *chain.Batch) bool { return b.Header.Seq <= head.Seq })
 }
 
