@@ -42,8 +42,10 @@ type backlogRig struct {
 	head *countingHead
 }
 
-func newBacklogRig(t *testing.T) *backlogRig {
-	c := historytest.New(8, 1_800_000_000_000)
+func newBacklogRig(t *testing.T) *backlogRig { return newBacklogRigOf(t, 8) }
+
+func newBacklogRigOf(t *testing.T, wallets int) *backlogRig {
+	c := historytest.New(wallets, 1_800_000_000_000)
 	r := &backlogRig{orderRig: &orderRig{Chain: c, t: t}, head: &countingHead{Store: c.Store}}
 	r.pool = New(c.ChainID, r.head, roomy, chain.DefaultBlockInterval)
 	r.block(c.Pay(7, 6, 1, 0))
@@ -220,17 +222,17 @@ func TestAllThatAReplayHeldUpGoesOnWithItsEnd(t *testing.T) {
 	}
 }
 
-// At its usual pace the round would take 16 s to come to the last of them.
+// At its usual pace the round would leave the room crowded for over 10 s.
 func TestTransactionsThatCannotEnterLeaveTheRoomAsSoonAsTheyAreStuck(t *testing.T) {
-	const room = 120_000
-	r := newBacklogRig(t)
+	const room, payers = 120_000, 8000
+	r := newBacklogRigOf(t, 8+payers)
 	r.pool.limit, r.pool.leastLimit = room, room
 	var junk []chain.Payment
 	for i := range room / 3 {
-		junk = append(junk, r.Transfer(i%6, fmt.Sprint(i), 2*historytest.Balance))
+		junk = append(junk, r.Transfer(8+i%payers, fmt.Sprint(i), 2*historytest.Balance))
 	}
 	r.pool.SubmitLot(r.Now, r.lot(junk...), make([]error, len(junk)))
-	if posted := r.pool.Stats().Posted; posted < room/2 {
+	if posted := r.pool.Stats().Posted; posted < room*3/4 {
 		t.Fatalf("the room has only %d", posted)
 	}
 	for range 70 {
@@ -240,5 +242,22 @@ func TestTransactionsThatCannotEnterLeaveTheRoomAsSoonAsTheyAreStuck(t *testing.
 	}
 	if posted := r.pool.Stats().Posted; posted >= room/2 {
 		t.Errorf("%d still crowd the room after 7 s", posted)
+	}
+}
+
+func TestATransactionWhoseRivalHasEnteredLeavesOnceItIsPassedOver(t *testing.T) {
+	const backlog = 20_000
+	r := newBacklogRig(t)
+	r.take(historytest.Backlogs()[4].Make(r.Chain, backlog))
+	r.submit(r.Transfer(3, "rent", 1))
+	r.block(r.Transfer(3, "rent", 2))
+	r.pool.HandOver(r.Now, ToOwners, 0, &fourOwners{})
+	for range 35 {
+		r.pool.Reached(r.Now, true)
+		r.pool.HandOver(r.Now, ToOwners, 0, &fourOwners{})
+		r.block()
+	}
+	if left := r.pool.Stats().Waiting; left != backlog {
+		t.Errorf("%d wait, want %d", left, backlog)
 	}
 }
