@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -68,4 +69,36 @@ func TestOpenASiteLostAfterARushWaitsForASurvivorThatCannotHasten(t *testing.T) 
 		wrong = fmt.Errorf("the p99 to a commit was %s in the 10 s after the loss", describeWait(p99))
 	}
 	openbug.Expect(t, wrong)
+}
+
+// Machines stall by turns, so that some proposer is two batches behind and passes its turn on with an idle block.
+// More runs reach the next one during each of its checks, so it always has some left.
+func TestABatchFollowsAnIdleBlockAtOnceInARush(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) {
+		cardDay(10, 100*time.Microsecond)(p)
+		p.maxBatch, p.extraWallets, p.alwaysBusy = 1<<15, 4000, true
+	}
+	once(t, 0, shape, func(w *world) {
+		w.gatherCrowd().offer(4000, 2*time.Second)
+		idleBlocks, idleAt := 0, chain.Time(0)
+		proposesNext := func(n *node) bool { return n.process.replica.Height.ProposerAt(w.model.head().Height+1, 0) == n.id }
+		for i := 0; idleBlocks < 5; i++ {
+			w.expect(i < 400, "only %d idle blocks came", idleBlocks)
+			each(w.nodes, func(n *node) { n.slowerBy, n.process.slowness = 0, 0 })
+			w.nodes[i/4%len(w.nodes)].slowerBy = 8
+			before := w.model.head()
+			if idleAt != 0 {
+				each(w.nodesWhere(proposesNext), func(n *node) { n.process.slowness = 100 * time.Millisecond })
+			}
+			w.within(commitLimit, "a block commits", func() bool { return w.model.head() != before })
+			if idleAt != 0 {
+				w.expect(w.now.Sub(idleAt) < time.Second, "the block after an idle one took %s", w.now.Sub(idleAt))
+			}
+			idleAt = 0
+			if w.model.head().Tip == before.Tip {
+				idleBlocks, idleAt = idleBlocks+1, w.now
+			}
+		}
+	})
 }

@@ -77,14 +77,14 @@ func (p *Proposer) gathered() bool {
 	if h.Round() > 0 && offersTrail && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
 		return false
 	}
-	began := p.freshDue()
+	began := p.turnBegan()
 	// Witnesses can't know a new fork's turns ahead, so their word may trail the reports.
 	if p.Carrying() && p.Spread.Runs.Unwitnessed() && !p.Clock.Reached(began.Add(forwardPatience)) {
 		return false
 	}
 	if p.streams() && p.Spread.Streamer.Backlogged() {
 		// Voters wait only so long after the last part, so that does not go ahead of the ledger either.
-		return p.Clock.Reached(p.turnBegan().Add(min(spread.WorkInATurn, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
+		return p.Clock.Reached(began.Add(min(spread.WorkInATurn, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
 	}
 	unready := p.Spread.Offerer.Owes() || (!p.Carrying() && p.Spread.Streamer.Unready(began))
 	return !unready || p.Clock.Reached(began.Add(p.checkPatience()))
