@@ -29,6 +29,8 @@ type madeUpStore struct {
 	head, final chain.BatchRef
 }
 
+func (m *madeUpStore) Forgotten() uint64 { return 0 }
+
 // A payment is between two of 4 million wallets, but a tenth are from one, with the zero address and nonces in order.
 func (m *madeUpStore) payment(seq uint64, index int) chain.Payment {
 	rng := rand.NewPCG(seq, uint64(index))

@@ -99,8 +99,19 @@ func (w *Writer) saveDiscarded() error {
 	return disk.UnlessFull(err)
 }
 
+// A stocktaking changes whenever another orphan may have been deleted.
+type stocktaking struct {
+	forgotten uint64
+	orphans   int
+}
+
 // noteDeletedOrphans needs the lock. The store deletes an orphan only once its payments are settled, so no later block drops any.
 func (w *Writer) noteDeletedOrphans() {
+	now := stocktaking{w.store.Forgotten(), len(w.line.orphans)}
+	if now == w.deletionsAsOf {
+		return
+	}
+	w.deletionsAsOf = now
 	for id, b := range w.line.orphans {
 		if _, kept := w.store.BatchHeader(id); !kept && b.deletedBy == 0 {
 			_, _, final := w.store.Final(chain.Key{})

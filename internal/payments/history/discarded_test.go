@@ -86,9 +86,18 @@ func TestTheIndexIsPrunedAroundARevertedPayment(t *testing.T) {
 type thinnedStore struct {
 	history.Store
 	deleted chain.Hash
+	lookups int
+}
+
+func (s *thinnedStore) Forgotten() uint64 {
+	if s.deleted.IsZero() {
+		return s.Store.Forgotten()
+	}
+	return s.Store.Forgotten() + 1
 }
 
 func (s *thinnedStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+	s.lookups++
 	header, kept := s.Store.BatchHeader(id)
 	return header, kept && id != s.deleted
 }
@@ -98,6 +107,24 @@ func (s *thinnedStore) Entries(id chain.Hash, first, count int) ([]byte, error) 
 		return nil, errors.New("not found")
 	}
 	return s.Store.Entries(id, first, count)
+}
+
+func TestAFinalBlockCostsNoLookAtEachOrphan(t *testing.T) {
+	const orphans = 40
+	c := historytest.New(2, start)
+	store := &thinnedStore{Store: c.Store}
+	c.WrappedStore = store
+	c.Restart()
+	payMany(c, orphans)
+	c.Reset()
+	for range 2 {
+		store.lookups = 0
+		c.Commit()
+		c.Finalize(c.Head().Height)
+	}
+	if c.History.Chain().Orphaned < orphans || store.lookups > orphans/4 {
+		t.Errorf("with %d payments orphaned, a block took %d lookups", c.History.Chain().Orphaned, store.lookups)
+	}
 }
 
 // readOn returns a stream's last event ID, and whether it told of a drop.

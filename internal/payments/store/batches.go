@@ -45,6 +45,7 @@ type batchStore struct {
 	filling uint32
 	// unlistedFrom is the first segment that may hold batches which are written and not yet published, or 0.
 	unlistedFrom atomic.Uint32
+	forgotten    atomic.Uint64
 
 	mu   sync.RWMutex
 	byID map[chain.Hash]storedBatch
@@ -356,6 +357,7 @@ func (s *batchStore) forget(segment uint32, drop func(chain.Hash) bool) {
 	for _, id := range listed {
 		if drop(id) {
 			delete(s.byID, id)
+			s.forgotten.Add(1)
 		} else {
 			s.bySegment[segment] = append(s.bySegment[segment], id)
 		}

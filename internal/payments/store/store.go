@@ -119,6 +119,9 @@ func (b *Store) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return stored.header, ok
 }
 
+// Forgotten counts the batches that BatchHeader has stopped knowing since the start.
+func (b *Store) Forgotten() uint64 { return b.batches.forgotten.Load() }
+
 // HasBody reports whether a batch is stored whole, and not by its header alone.
 func (b *Store) HasBody(id chain.Hash) bool {
 	_, err := b.batches.locate(id)
