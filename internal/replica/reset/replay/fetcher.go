@@ -104,6 +104,9 @@ func (f *Fetcher) step() {
 func (f *Fetcher) stockArrivals() {
 	if f.news.batches > 0 && (!f.coming || f.news.payments+looksRepaid*f.news.batches >= len(f.known) || f.view.Reached(f.newsAt.Add(lookEvery))) {
 		f.news, f.newsAt = load{}, 0
+		if !f.coming {
+			f.lookAt = 0 // they may have seemed to fill the room
+		}
 		f.restock()
 	}
 }
