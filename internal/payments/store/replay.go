@@ -15,34 +15,68 @@ const leastBeside = 1024
 
 // replay applies stored batches one at a time, so that readers always see the
 // state after one of them. It hashes nothing. It calls applied after each.
-func (b *Store) replay(state *ledger.State, path []chain.BatchRef, applied func()) error {
+func (b *Store) replay(state *ledger.State, path []chain.BatchRef, applied func()) (err error) {
+	isHead := state == b.head.Load()
+	if isHead {
+		defer b.noteHeadsStep(nil)
+	}
 	var next *chain.Batch // the batch to apply next, if it was read ahead
 	for i, ref := range path {
-		this := next
-		next = nil
-		if change := b.changes.get(ref); change != nil {
+		if isHead {
+			b.noteHeadsStep(path[i:])
+		}
+		if change := b.changeFor(state, ref); change != nil {
 			state.Apply(ref, change, nil)
-			applied()
-			continue
-		}
-		var err error
-		if this == nil {
-			this, err = b.batches.read(ref.ID)
-			if err != nil {
-				return err
-			}
-		}
-		cores.Beside(this.Len() >= leastBeside, func() {
-			if i+1 < len(path) && b.changes.get(path[i+1]) == nil {
-				next, _ = b.batches.read(path[i+1].ID) // if this fails, the next pass reads it again and says why
-			}
-		}, func() { err = b.execute(state, this) })
-		if err != nil {
+			next = nil
+		} else if next, err = b.executeFirst(state, path[i:], next); err != nil {
 			return err
 		}
 		applied()
 	}
 	return nil
+}
+
+// changeFor returns what a state's next batch does, if that is at hand. After a start both states have the same way to go,
+// so the final one waits for the head's work on a batch, and leaves it the cores.
+func (b *Store) changeFor(state *ledger.State, next chain.BatchRef) *ledger.Change {
+	for {
+		step := b.headsStep.Load()
+		if change := b.changes.get(next); change != nil || state == b.head.Load() || !step.leadsTo(next) {
+			return change
+		}
+		<-step.done
+	}
+}
+
+// A replayStep is the head's work on the first batch of a path.
+type replayStep struct {
+	path []chain.BatchRef
+	done chan struct{}
+}
+
+func (s *replayStep) leadsTo(ref chain.BatchRef) bool {
+	return s != nil && len(s.path) > 0 && ref.Seq-s.path[0].Seq < uint64(len(s.path)) && s.path[ref.Seq-s.path[0].Seq] == ref
+}
+
+func (b *Store) noteHeadsStep(path []chain.BatchRef) {
+	if last := b.headsStep.Swap(&replayStep{path, make(chan struct{})}); last != nil {
+		close(last.done)
+	}
+}
+
+// executeFirst executes the first batch of a path, which may have been read already, and reads the second meanwhile.
+func (b *Store) executeFirst(state *ledger.State, path []chain.BatchRef, first *chain.Batch) (second *chain.Batch, err error) {
+	if first == nil {
+		if first, err = b.batches.read(path[0].ID); err != nil {
+			return nil, err
+		}
+	}
+	cores.Beside(first.Len() >= leastBeside, func() {
+		if len(path) > 1 && b.changes.get(path[1]) == nil {
+			second, _ = b.batches.read(path[1].ID) // if this fails, the next pass reads it again and says why
+		}
+	}, func() { err = b.execute(state, first) })
+	return second, err
 }
 
 func (b *Store) execute(state *ledger.State, batch *chain.Batch) error {

@@ -3,7 +3,10 @@ package store
 import (
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -118,4 +121,34 @@ func TestLongJobsShowHeadwayButNotWhileTheyWaitForTheDisk(t *testing.T) {
 	if must.Pass(t, b.MoveTo(line[8].ref())); !b.Laboured() || b.Laboured() {
 		t.Error("executing stored batches shows no headway, or shows it for good")
 	}
+}
+
+func TestTheFinalStateExecutesNothingThatTheHeadIsAboutTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := orderWorld(t, 50, 4), disk.NewMemory()
+		line := w.line(w.root, 40)
+		addAll(t, w.open(t, dir), line)
+		var reads atomic.Int32
+		watched, resume := &watchedDir{dir, func() {}}, make(chan struct{})
+		b := w.open(t, watched)
+		must.Pass(t, b.MoveTo(w.root.ref()))
+		watched.onRead = func() {
+			if reads.Add(1) == 1 {
+				<-resume
+			}
+		}
+		var lanes sync.WaitGroup
+		var moved, finalized error
+		lanes.Go(func() { moved = b.MoveTo(line[40].ref()) })
+		synctest.Wait()
+		lanes.Go(func() { finalized = b.Finalize(line[30].block()) })
+		if synctest.Wait(); reads.Load() != 1 {
+			t.Errorf("while the head read its first batch, the final state made %d reads", reads.Load()-1)
+		}
+		close(resume)
+		lanes.Wait()
+		must.Pass(t, moved, finalized)
+		w.wantState(t, b.Head, line[40])
+		w.wantState(t, b.Final, line[30])
+	})
 }

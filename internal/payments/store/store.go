@@ -81,6 +81,7 @@ type Store struct {
 	head, final atomic.Pointer[ledger.State]
 	loan        atomic.Pointer[loan]
 	savedHead   atomic.Pointer[chain.BatchRef]
+	headsStep   atomic.Pointer[replayStep]
 	// lastFinal answers readers of the final state during a long Finalize.
 	lastFinal atomic.Pointer[ledger.State]
 

@@ -42,3 +42,14 @@ func TestASavedHeadThatAResetLeftAsideIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAtAHighRateTheHeadIsSavedSoonerThanByTheClock(t *testing.T) {
+	for payments, want := range map[uint32]bool{restartPayments / 2: true, 1000: false} {
+		r := newRigOf(t, payments)
+		r.anchor(3, 0)
+		r.anchor(3, restingAfter)
+		if r.m.headWeighed, r.m.headWeighedAt = r.clock.Now(), blocks-1; r.m.headIsDueForWeighing() != want {
+			t.Errorf("after %d more payments, being due is %t", payments, !want)
+		}
+	}
+}

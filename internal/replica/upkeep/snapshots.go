@@ -233,10 +233,10 @@ func (m *Machine) saveHead(in Input) {
 		return
 	}
 	if !counts || saved.Seq >= loan.Seq {
-		if m.now().Sub(max(m.finalSince, m.headWeighed)) < restingAfter {
+		if !m.headIsDueForWeighing() {
 			return
 		}
-		m.headWeighed = m.now()
+		m.headWeighed, m.headWeighedAt = m.now(), m.cfg.Chain.Published().Height
 		// Loading a state costs about as much as executing its size in payments. Once there is one, a newer costs no more.
 		size, unanchored := m.cfg.Store.SnapshotBytes(), bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip)
 		if m.savesChanges() && m.cfg.Store.NewestSnapshot() > 0 {
@@ -257,6 +257,12 @@ func (m *Machine) saveHead(in Input) {
 		}
 		m.save(savingForRestarts, "save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() {})
 	})
+}
+
+// headIsDueForWeighing goes by the payments as well as the clock, so that a start has little to execute at any rate.
+func (m *Machine) headIsDueForWeighing() bool {
+	return m.now().Sub(m.finalSince) >= restingAfter &&
+		(m.now().Sub(m.headWeighed) >= restingAfter || m.bytesBetween(m.headWeighedAt, m.cfg.Chain.Published().Height) >= restartPayments*chain.EntrySize/2)
 }
 
 // loanIsBrief reports that a large loan is likely to end before saving it would pay. The writing would hold up that end, and so finality.

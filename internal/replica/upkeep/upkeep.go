@@ -127,8 +127,9 @@ type Machine struct {
 	finalSince chain.Time
 	weighed    chain.Height
 	newlyFinal newlyFinal
-	// headWeighed is when saving the head state was last considered.
-	headWeighed chain.Time
+	// headWeighed is when saving the head state was last considered, and headWeighedAt the published block then.
+	headWeighed   chain.Time
+	headWeighedAt chain.Height
 	// loan is the last that could have been saved, and borrowedAt when it first could.
 	loan       chain.BatchRef
 	borrowedAt chain.Time
