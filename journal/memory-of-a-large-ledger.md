@@ -30,10 +30,12 @@ So the ledger left 1.8 GB under the target, and the collector took that by itsel
 | Change | Gain | Cost |
 |---|---|---|
 | From 8 million accounts, the final state keeps its tree only from the third level up | 0.6 GB | A proof hashes four leaves in place of one for each account that has changed since the last. |
-| A page of differences is packed once its table has its share of 2 million | 13 bytes for each in place of 58, once they are many | Each difference is packed about nine times. |
+| A page of differences is packed once its table has its share of 2 million | 8 to 15 bytes for each in place of about 60, once they are many | Each difference is packed about nine times. |
 | The collector's limit follows what the node needs | Up to 1.5 GB | Near the limit it collects up to 2.5 times as often. |
 
-A fixed limit of seven eighths would have a node in a backlog do little but collect, so the limit rises to leave 256 MB for garbage. A build that took its machine for one of 2.75 GB held 30 million accounts at 40,000 payments a second, with proofs held for a minute. Its memory stayed within 400 MB of its live heap, and it collected about once a second throughout.
+A fixed limit of seven eighths would have a node in a backlog do little but collect, so the limit rises to leave 256 MB for garbage. A build that took its machine for one of 2.75 GB held 30 million accounts at 40,000 payments a second, with proofs held for a minute. It peaked at 2.6 GB, and collected about once a second throughout.
+
+On a quiet machine, a lone validator of 200 million accounts had 13.3 GB once it was ready. It peaked at 13.9 GB in three runs, each of 1.56 million payments at 100,000 a second, half of them transactions, beside its first snapshot. That machine had 128 GiB, so the limit played no part. The old build was not ready in time for a comparison.
 
 Two more were weighed on paper and left. The head could drop its leaves' hashes too, for 0.4 GB and a second leaf to hash on the lane that caps the rate. An index that is five eighths full saves 0.3 GB, but its builder needs two slots for each address, and with 3 bits of tag each longer probe is a cache miss.
 
@@ -48,4 +50,6 @@ A test chain's first start is mostly the deriving of 200 million public keys, wh
 | That, with windows of 12 bits: 20 additions in place of 32 | 2.7 to 3.7 s, in a series where the old code took 3.3. Its table of 14 MB misses the cache. [The patch](alternatives/wide-windows.patch) is kept. |
 | Wallets whose secret scalars are in a row (on paper) | About a tenth. But such a wallet has no seed, so keys, both clients and the accounts file would need a second kind. |
 
-The deriving also runs ahead of the loading now, where each used to wait for the other.
+The deriving also runs ahead of the loading now, where each used to wait for the other. With only AVX2, the shared inversion took 3.7 s in place of 5.0, and the wide windows 4.3, in single runs.
+
+On 16 cores of a quiet machine, a first start with 200 million accounts took 62, 58 and 60 s. The old build was stopped after 76 s each time, when it had 5.8 to 7.2 GB of its 9.6 GB of accounts.
