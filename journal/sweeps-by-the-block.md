@@ -58,6 +58,10 @@ Plain orders had gained nothing. I had counted a look at one as a nonce's, so th
 
 Drafts are thrown away only when their round fails, so that waste went with the failed rounds.
 
+## After an overload
+
+These ran once each, with all nodes and the load on four cores of a loaded machine. In `overload-any-order.toml` the old build committed 8,500 a second once the burst had ended, and had not recovered 100 s later. The new one committed 14,500, and recovered in 79 s, where full batches need 70. `overload-followers.toml`, cut to two followers and offered twice what the cores could take, drained 17 s after its load had ended, with one failed round.
+
 ## Options
 
 | | Why not |
