@@ -52,7 +52,7 @@ The manual leaves these out, since only a reader of the code needs them.
 
 ### Writes that do not fit
 
-A snapshot, saved head or index file that does not fit is left unwritten. But a node that is behind deletes batches to make room for a fetched snapshot, if the snapshot shows them settled and its archive has passed them.
+A snapshot, saved head or index file that does not fit is left unwritten. But a node that is behind deletes batches to make room for a fetched snapshot, if the snapshot shows them settled and its archive has passed them. It then deletes enough more to [store the batches after it](bugs/a-fetched-snapshot-left-the-disk-full.md).
 
 ### The steps, by margins
 

@@ -116,7 +116,10 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		return err
 	}
 	// Nobody could sync on from an older snapshot: the batches between are missing.
-	return unlessDamage(errors.Join(b.copies.clear(), b.snapshots.keepServed(1)))
+	if err := unlessDamage(errors.Join(b.copies.clear(), b.snapshots.keepServed(1))); err != nil {
+		return err
+	}
+	return unlessDamage(b.makeRoomToGoOn(d.batch, short))
 }
 
 // install makes both states the one after an anchored block. A borrowed head that is further on stays.

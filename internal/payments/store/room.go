@@ -80,6 +80,29 @@ type Shortfall struct {
 	Bytes  int64
 	Below  uint64
 	Spared map[chain.Hash]bool
+	// Then is what the node would still lack, with that room made and the snapshot saved, to store the batches after it.
+	Then int64
+}
+
+// countFreeing returns how many files, from the first, free some bytes, and what is then left to free.
+func countFreeing(files []batchFile, bytes int64) (count int, left int64) {
+	for ; bytes > 0 && count < len(files); count++ {
+		bytes -= files[count].bytes
+	}
+	return count, bytes
+}
+
+// makeRoomToGoOn follows an installed snapshot. Pruning spares orphans until the node has followed the chain, which a full one can't.
+func (b *Store) makeRoomToGoOn(tip chain.BatchHeader, short Shortfall) error {
+	if short.Then <= 0 {
+		return nil
+	}
+	files, err := b.settledFiles(min(short.Below, b.PruneLimit(0)), short.Spared, anchoredState{b.final.Load(), tip.Time})
+	if err != nil {
+		return err
+	}
+	count, _ := countFreeing(files, short.Then)
+	return disk.UnlessFull(b.dropSettled(files[:count], short.Spared))
 }
 
 // saveOverSettled deletes batches that a fetched snapshot has settled, and if need be the older snapshots, and saves it.
@@ -89,11 +112,8 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 	if err != nil {
 		return err
 	}
-	count := 0
-	for ; short.Bytes > 0 && count < len(files); count++ {
-		short.Bytes -= files[count].bytes
-	}
-	if lacking := short.Bytes - b.SavedBytes(); lacking > 0 {
+	count, left := countFreeing(files, short.Bytes)
+	if lacking := left - b.SavedBytes(); lacking > 0 {
 		return fmt.Errorf("%w, by %d bytes", ErrNoRoom, lacking)
 	}
 	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
@@ -105,7 +125,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 	if err := b.batches.dropAll(files[:count]); err != nil {
 		return err
 	}
-	if short.Bytes > 0 {
+	if left > 0 {
 		if err := unlessDamage(errors.Join(b.copies.clear(), b.snapshots.clear())); err != nil {
 			return err
 		}
@@ -114,10 +134,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 		return err
 	}
 	// Other writes have taken some of the room.
-	if err := b.saveSettled(files[count:], short.Spared); err != nil {
-		return err
-	}
-	if err := b.batches.dropAll(files[count:]); err != nil {
+	if err := b.dropSettled(files[count:], short.Spared); err != nil {
 		return err
 	}
 	return save()

@@ -61,8 +61,12 @@ func (b *Store) PruneSettled(throughSeq uint64, spared, listed map[chain.Hash]bo
 	files = slices.DeleteFunc(files, func(file batchFile) bool {
 		return slices.ContainsFunc(file.batches, func(id chain.Hash) bool { return listed[id] })
 	})
+	return disk.UnlessFull(b.dropSettled(files, spared))
+}
+
+func (b *Store) dropSettled(files []batchFile, spared map[chain.Hash]bool) error {
 	if err := b.saveSettled(files, spared); err != nil {
-		return disk.UnlessFull(err)
+		return err
 	}
 	return b.batches.dropAll(files)
 }

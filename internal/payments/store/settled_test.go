@@ -42,7 +42,7 @@ func TestASnapshotThatSettlesTooLittleDeletesNothing(t *testing.T) {
 	w := newWorld(t, 40, 1)
 	b, orphans, anchored, spared := orphansWithOneOwed(t, w, disk.NewMemory())
 	peer := w.snapshotted(t, disk.NewMemory(), anchored)
-	for _, short := range []Shortfall{{b.BytesBelow(math.MaxUint64), math.MaxUint64, spared}, {1, 0, spared}} {
+	for _, short := range []Shortfall{{Bytes: b.BytesBelow(math.MaxUint64), Below: math.MaxUint64, Spared: spared}, {Bytes: 1, Below: 0, Spared: spared}} {
 		wantError(t, b.Restore(fetch(t, b, peer, anchored.block()), short), ErrNoRoom)
 		for _, m := range orphans {
 			wantBatch(t, b, m)
@@ -58,7 +58,7 @@ func TestPowerLossWhileASnapshotReplacesOrphansKeepsWhatIsOwed(t *testing.T) {
 		dir := whole.Clone()
 		b := w.open(t, dir)
 		dir.FailAfter(changes, errCut)
-		err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{small.SegmentBytes, math.MaxUint64, spared})
+		err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{Bytes: small.SegmentBytes, Below: math.MaxUint64, Spared: spared})
 		if done = err == nil; !done {
 			wantError(t, err, errCut)
 		}
@@ -87,7 +87,7 @@ func TestASnapshotWhoseRoomIsTakenMakesMore(t *testing.T) {
 			}
 			return nil
 		})
-		err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{1, math.MaxUint64, spared})
+		err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{Bytes: 1, Below: math.MaxUint64, Spared: spared})
 		if done = err == nil; !done && !errors.Is(err, errCut) {
 			t.Fatalf("after %d changes: %v", changes, err)
 		}
@@ -95,6 +95,29 @@ func TestASnapshotWhoseRoomIsTakenMakesMore(t *testing.T) {
 		wantOwedKept(t, b, orphans, changes)
 		if done && b.Base() != anchored.block() {
 			t.Error("the snapshot was not saved")
+		}
+	}
+}
+
+func TestAFetchedSnapshotLeavesRoomForTheBatchesAfterIt(t *testing.T) {
+	w, whole, errCut := newWorld(t, 40, 1), disk.NewMemory(), errors.New("power cut")
+	_, orphans, anchored, spared := orphansWithOneOwed(t, w, whole)
+	peer := w.snapshotted(t, disk.NewMemory(), anchored)
+	for _, lacking := range []int64{0, 1} {
+		for changes, done := 0, false; !done; changes++ {
+			dir := whole.Clone()
+			b := w.open(t, dir)
+			before := b.BytesBelow(math.MaxUint64)
+			dir.FailAfter(changes, errCut)
+			err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{Bytes: lacking, Then: before / 3, Below: math.MaxUint64, Spared: spared})
+			if done = err == nil; !done {
+				wantError(t, err, errCut)
+			}
+			b = w.open(t, dir.Crash(rand.New(rand.NewPCG(uint64(changes), 0))))
+			wantOwedKept(t, b, orphans, changes)
+			if after := b.BytesBelow(math.MaxUint64); done && (after > before-before/3 || !b.HasBody(orphans[90].ref().ID)) {
+				t.Errorf("asked to free a third of %d bytes, it has kept %d", before, after)
+			}
 		}
 	}
 }
@@ -120,7 +143,7 @@ func TestAStartGoesOnFromASnapshotThatFoundNoRoomAfterAllDeletions(t *testing.T)
 		}
 		return nil
 	})
-	if err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{1, math.MaxUint64, spared}); !disk.IsFull(err) || errors.Is(err, ErrNoRoom) {
+	if err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{Bytes: 1, Below: math.MaxUint64, Spared: spared}); !disk.IsFull(err) || errors.Is(err, ErrNoRoom) {
 		t.Fatalf("with batches deleted and no snapshot saved, it said %v", err)
 	}
 	dir = dir.Crash(rand.New(rand.NewPCG(1, 0)))

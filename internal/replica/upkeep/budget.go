@@ -22,6 +22,15 @@ func (b budget) lacking() int64    { return max(b.snapshot, b.offered, b.mend) +
 func (b budget) untilFull() int64  { return b.spare() - b.unmeasured - b.Margin()/4 }
 func (b budget) takesBlocks() bool { return b.spare() > b.Margin()/8 }
 
+// lackingAfter is what must be freed, once a fetched snapshot has taken its room, for the node to store a quarter of a margin of batches.
+// The ledger may have grown, and its next snapshot takes about a quarter of the whole.
+func (b budget) lackingAfter(fetched int64) int64 {
+	if b.Size == 0 {
+		return 0
+	}
+	return max(b.snapshot, fetched/4) + b.Margin()/2 - max(b.Free-fetched, 0)
+}
+
 // pauses asks more of a node that is paused, which keeps it from flapping.
 func (b budget) pauses(unanchored int64) bool {
 	left := b.spare() - unanchored - b.Margin()

@@ -175,12 +175,14 @@ func (m *Machine) lacksToJump() int64 {
 	if m.disk.Size == 0 {
 		return 0
 	}
-	return max(max(m.cfg.Store.SnapshotBytes(), m.offered)*17/16-m.disk.Free, 0)
+	return max(m.jumpBytes()-m.disk.Free, 0)
 }
 
-// Shortfall says what must go before a fetched snapshot can be saved.
+func (m *Machine) jumpBytes() int64 { return max(m.cfg.Store.SnapshotBytes(), m.offered) * 17 / 16 }
+
+// Shortfall says what must go before a fetched snapshot can be saved, and after it.
 func (m *Machine) Shortfall() store.Shortfall {
-	return store.Shortfall{Bytes: m.lacksToJump(), Below: m.mayPrune(), Spared: m.cfg.Spared()}
+	return store.Shortfall{Bytes: m.lacksToJump(), Then: m.budget().lackingAfter(m.jumpBytes()), Below: m.mayPrune(), Spared: m.cfg.Spared()}
 }
 
 // DidNotFit notes that a snapshot was fetched in vain.
