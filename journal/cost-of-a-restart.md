@@ -24,7 +24,7 @@ These are from a quiet machine of 32 cores, old and new in turn. Four validators
 | Payments stop, when all are killed 0.3 s after the anchoring | 6.7, 5.8, 6.2 | 2.3, 2.3, 2.5 |
 | One that was killed at the reset is ready | 6.2, 7.3, 8.0 | **7.9, 5.3,** 2.7 |
 
-A node of 200 million accounts was starting on the other 16 cores, with the same disk. We took the two slow runs for payments that came after the last saved head, since one was saved at most every 10 s, and both states executed those side by side. So a head is now also weighed after each 93 MB of batches, and the final state waits for a batch that the head is about to execute. The guess was not confirmed: without that neighbour, the slow runs came with neither build.
+A node of 200 million accounts was starting on the other 16 cores, with the same disk. We took the two slow runs for payments that came after the last saved head, since one was saved at most every 10 s, and both states executed those side by side. So a head is now also weighed after each 93 MB of batches, and the final state waits for a batch that the head is about to execute. That guess was probably wrong: without that neighbour, the slow runs came with neither build. A run on 150 machines then showed [a fault that fits them](bugs/head-goes-back-over-a-carry.md).
 
 | Seconds, in each run | Before those two | With them |
 |---|---|---|

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/chain"
 )
 
 // The Ledger lane is held back at each start, so that the final state finds the head still on its way.
@@ -34,4 +36,27 @@ func TestEveryNodeStartsTwiceFromASavedHeadAsACarryIsAnchored(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Until it has the carry's last batches the node can publish none of it, so its published block is the old checkpoint.
+func TestANodeThatLacksTheEndOfACarryKeepsItsSavedHead(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { p.paymentGap, p.maxLag = 20*time.Millisecond, 100*time.Millisecond }, func(w *world) {
+		release, n := w.holdProofs(), w.nodes[0]
+		w.within(time.Minute, "a head is saved", func() bool { return n.process.store.SavedHead().Seq > 0 })
+		saved := n.process.store.SavedHead()
+		n.kill()
+		w.commitBlocks(3)
+		w.resetNow()
+		release()
+		w.within(anchoringLimit, "the carry is anchored", func() bool { return w.model.checkpoint().Fork > 0 && !w.model.checkpoint().Carrying })
+		n.start()
+		tip := w.model.checkpoint().Tip
+		w.within(commitLimit, "the node catches up", func() bool {
+			_, _, head := n.process.store.Head(chain.Key{})
+			w.expect(head.Seq >= saved.Seq, "its head went back from batch %d to %d", saved.Seq, head.Seq)
+			_, _, final := n.process.store.Final(chain.Key{})
+			return final.Seq >= tip.Seq
+		})
+	})
 }

@@ -71,6 +71,11 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	return m.heldOnTheWay() + between, !goal.Follower // a follower is run for its history
 }
 
+// HoldsBeyondPublished reports that the node holds more than the few batches which usually wait to be published.
+func (m *Machine) HoldsBeyondPublished() bool {
+	return m.heldOnTheWay() > m.Chain.Published().Tip.Seq+leastWindow
+}
+
 // heldOnTheWay returns the last batch that the node need not fetch. After a reset that can be far beyond what it has
 // published. It counts on its orphans to have been carried, until the headers that lead down to them show otherwise.
 func (m *Machine) heldOnTheWay() uint64 {

@@ -142,7 +142,9 @@ func (f *Fetcher) MoveLedger() {
 	if reach := f.Orphans.Reach(); reach != f.Chain.Head() {
 		f.Ledger.FollowTo(reach.Tip)
 	} else if !f.Carrying() && !f.Chain.BuildsOn(reach.Tip) && f.Store.Loaded() && !f.Ledger.Borrowed() && !f.Ledger.Adding() && !f.CatchUp.Downloading() {
-		f.Ledger.FollowTo(f.Chain.Published().Tip) // quick blocks can keep the head out of reach for good
+		if !f.CatchUp.HoldsBeyondPublished() { // or the state would go back over a whole carry, and execute it again
+			f.Ledger.FollowTo(f.Chain.Published().Tip) // quick blocks can keep the head out of reach for good
+		}
 	} else if end := f.Orphans.CarryEnd(); end.Seq > 0 || !unsure || f.Store.Loaded() {
 		f.Ledger.FollowTo(end)
 	}
