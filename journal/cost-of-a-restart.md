@@ -46,3 +46,16 @@ The other cases ran once each, on one loaded core a node, with 2.5 million payme
 | One at the reset, and again 2 s into its start, 8 s after the anchoring | 3.5 | 4.5 | 0.1 |
 
 What is left is mostly the loading, which is within twice its limit.
+
+## Among 150
+
+Every node was killed 1 s after a reset of 2.46 million payments, with a build that had only the first changes. Finality paused for 4.83 s.
+
+| Seconds from the start until a node | Half | 90% |
+|---|---|---|
+| Had loaded | 1.21 | 1.48 |
+| Had 100 links | 1.74 | 1.99 |
+| Could sign | 3.03 | 3.25 |
+| Had caught up | 3.17 | 4.00 |
+
+Most of the wait after the links fits the second that the [start-up guard](start-up-guard.md) gives a validator which has not answered, since one machine took 4.3 s to load. That wait protects against an old disk, so it stays.
