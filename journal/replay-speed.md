@@ -60,3 +60,5 @@ The last four were meant to show each change by itself. They show only that none
 **Without IFMA** a signature takes about 6.5 µs in place of 2.5, so the same count gives 29 core-seconds, or 16 s. A slice of 8,192 would save about 15% of the signatures' time there, and little with IFMA. It needs a verifier that keeps to one core, and would hold that core for 50 ms, so it was not built.
 
 **With half of the load as transactions** there are twice the entries and instalments. On the busy machine the old build took 53 s and 75 core-seconds, and the new one 36 s and 56. New payments that wait take a quarter of that, with their sweeps, and the collector a seventh. Signatures are only an eighth.
+
+Two of the new builds' four such runs, which had the same seed, also lost one or two payments. The one that was traced is a stop. A stop ends whatever has its short hash of 20 bits and was signed before its batch, and a replay gives it a later batch. The load's busiest sender makes a thousand stops, so about one pair in a run should collide. `TestOpenAReplayedStopEndsALaterSeriesWithItsShortHash` shows that loss in the ledger alone, though the traced stop's twin was not looked for. A fix needs the replay's batch to say when each stop first entered, which changes its format, and was not tried.
