@@ -56,6 +56,18 @@ The trie's gain is within the spread. The pools hold no more than this, so ten t
 
 Plain orders had gained nothing. I had counted a look at one as a nonce's, so the pool still walked them all for a large batch, and its sweep took 23% of the processor. Counting it as 4, and judging none that the batch holds, brought that to 15% on a loaded machine.
 
+A second benchmark, on a like machine, compared the old build with one that has all of the above, and other work on the proposer and on posts:
+
+| Three runs each | Before | After |
+|---|---|---|
+| Lasting orders drain, in seconds | 11.9, 14.4, 15.4 | **5.5, 5.9, 7.0** |
+| Plain orders drain | 10.6, 11.2, 12.1 | 7.5, 8.1, 8.2 |
+| `overload-abandoned.toml`: a validator's µs for a payment | 38.0, 38.1, 42.9 | 22.3, 22.9, 24.9 |
+| Its worst final wait, in seconds | 0.29, 0.60, 0.66 | 0.23, 0.24, 0.26 |
+| `overload-one-sender.toml`: µs for a payment | 27.8, 27.9, 31.3 | 27.0, 27.6, 31.4 |
+
+The new build paid more during the rush, so its backlogs were 454,000 to 501,000 entries, and the old one's 495,000 to 531,000.
+
 Drafts are thrown away only when their round fails, so that waste went with the failed rounds.
 
 ## After an overload
