@@ -8,6 +8,8 @@
 
 **Fix.** Both go by what a block has touched, and spend a fixed share on the rest: see [sweeps-by-the-block.md](../sweeps-by-the-block.md).
 
+A tester then showed that the fix told one payer of a drop 52 s late, behind 15,000 others who each awaited a first look. So payers that a batch names now have a queue of their own: `TestAPayerThatABlockNamesGoesBeforeThoseWhoseFirstLookIsStillToCome`.
+
 **Cost.** A stream can tell of a drop some blocks late, if its payer has a long backlog at that node. In a long queue, an order that waits for its sponsor's money can go on up to as late again as it has already waited.
 
 **Tests.** `TestFinalBlocksDoNotJudgeEveryWaitingTransactionAgain`, `TestAFinalBlockCostsNoMoreAtTenTimesTheBacklog` and `TestABlockCostsThePoolNoMoreAtTenTimesTheBacklog`.

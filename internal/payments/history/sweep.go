@@ -33,11 +33,20 @@ type sweep struct {
 	// filed counts the payments in there, of which some have ended.
 	filed int
 	// suspects take turns, so a payer with a long backlog delays only the news of its own drops.
-	suspects []*pendingPayer
+	suspects [grounds][]*pendingPayer
 	// newestSeq is that of the highest batch which has been noted, and sweptAt the last block that was swept.
 	newestSeq uint64
 	sweptAt   chain.Height
 }
+
+// A ground is why a payer is suspect. Those that a batch has named nearly always have the drops, so they get most turns.
+type ground int
+
+const (
+	named ground = iota
+	unseen
+	grounds
+)
 
 // A payerName is the start of a key. Payers that share one only share their turns.
 type payerName uint64
@@ -51,13 +60,13 @@ type pendingPayer struct {
 	judgedFrom uint64
 	// It is suspect until all have been judged at a batch past touchedBefore.
 	touchedBefore uint64
-	suspect       bool
+	suspect       [grounds]bool
 }
 
-func (s *sweep) suspect(payer *pendingPayer, seq uint64) {
+func (s *sweep) suspect(payer *pendingPayer, seq uint64, why ground) {
 	payer.touchedBefore = max(payer.touchedBefore, seq+1)
-	if !payer.suspect {
-		payer.suspect, s.suspects = true, append(s.suspects, payer)
+	if !payer.suspect[why] {
+		payer.suspect[why], s.suspects[why] = true, append(s.suspects[why], payer)
 	}
 }
 
@@ -71,7 +80,7 @@ func (s *sweep) note(b *chain.Batch) {
 	for i := range b.Len() {
 		entry.Decode(b.Body[i*chain.EntrySize:])
 		if payer := s.payers[nameOf(ledger.SpenderOf(&entry))]; payer != nil {
-			s.suspect(payer, b.Header.Seq)
+			s.suspect(payer, b.Header.Seq, named)
 		}
 	}
 }
@@ -79,7 +88,7 @@ func (s *sweep) note(b *chain.Batch) {
 // suspectAll is for blocks whose batches were never noted.
 func (s *sweep) suspectAll(seq uint64) {
 	for _, name := range slices.Sorted(maps.Keys(s.payers)) {
-		s.suspect(s.payers[name], seq)
+		s.suspect(s.payers[name], seq, unseen)
 	}
 }
 
@@ -91,7 +100,7 @@ func (s *sweep) file(p *held) {
 		s.payers[nameOf(p.from)] = payer
 	}
 	payer.waiting, payer.judgedFrom = append(payer.waiting, p), 0
-	s.suspect(payer, s.newestSeq)
+	s.suspect(payer, s.newestSeq, unseen)
 	s.filed++
 	payment := p.payment()
 	s.byExpiry.Add(payment.Expiry()+1, p)
@@ -119,11 +128,11 @@ func (s *sweep) dropEnded(open int) {
 }
 
 // takeTurns makes suspects' payments due, as far as a budget goes. None has two turns at one payment.
-func (s *sweep) takeTurns(finalSeq uint64, budget int) {
+func (s *sweep) takeTurns(why ground, finalSeq uint64, budget int) (left int) {
 	var notYet []*pendingPayer
-	for len(s.suspects) > 0 && budget > 0 {
-		payer := s.suspects[0]
-		s.suspects[0], s.suspects = nil, s.suspects[1:]
+	for len(s.suspects[why]) > 0 && budget > 0 {
+		payer := s.suspects[why][0]
+		s.suspects[why][0], s.suspects[why] = nil, s.suspects[why][1:]
 		if payer.judgedFrom < min(payer.touchedBefore, finalSeq+1) {
 			payer.unjudged, payer.judgedFrom = len(payer.waiting), finalSeq+1
 		}
@@ -137,14 +146,15 @@ func (s *sweep) takeTurns(finalSeq uint64, budget int) {
 		}
 		switch {
 		case payer.unjudged > 0:
-			s.suspects = append(s.suspects, payer)
+			s.suspects[why] = append(s.suspects[why], payer)
 		case payer.judgedFrom < payer.touchedBefore:
 			notYet = append(notYet, payer)
 		default:
-			payer.suspect = false
+			payer.suspect[why] = false
 		}
 	}
-	s.suspects = append(s.suspects, notYet...)
+	s.suspects[why] = append(s.suspects[why], notYet...)
+	return budget
 }
 
 func costsAtMost(payments []*held, budget int) bool {
@@ -182,7 +192,9 @@ func (w *Writer) ruledOutBy(height chain.Height) (ids []chain.Hash) {
 	}
 	if len(s.due) == 0 {
 		s.due = slices.DeleteFunc(s.bySince.Take(w.store.FinalFloor(), math.MaxInt), (*held).hasEnded)
-		s.takeTurns(final.tip.Seq, budget)
+		spare := s.takeTurns(unseen, final.tip.Seq, budget/4)
+		spare = s.takeTurns(named, final.tip.Seq, budget-budget/4+spare)
+		s.takeTurns(unseen, final.tip.Seq, spare)
 	}
 	looked := slices.Concat(s.due, s.unfiled)
 	ruledOut, judged := make([]bool, len(looked)), make([]bool, len(looked))

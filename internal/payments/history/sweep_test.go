@@ -159,3 +159,18 @@ func TestADropAmongItsPayersOwnBacklogIsFoundInOneRoundOfThat(t *testing.T) {
 		}
 	}
 }
+
+func TestAPayerThatABlockNamesGoesBeforeThoseWhoseFirstLookIsStillToCome(t *testing.T) {
+	const payers = 3000
+	c := historytest.New(2+payers, start)
+	var waiting []chain.Payment
+	for payer := 2; payer < 2+payers; payer++ {
+		waiting = append(waiting, c.Transfer(payer, "rent", 1))
+	}
+	holdAll(c, waiting...)
+	finalBlock(c)
+	finalBlock(c, c.Transfer(1+payers, "rent", 2))
+	if pending := c.History.Pending() / transferRoom; pending != payers-1 {
+		t.Errorf("%d are pending, want %d", pending, payers-1)
+	}
+}
