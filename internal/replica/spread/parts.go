@@ -121,8 +121,12 @@ func (r *Receiver) addPart(announced *wire.Part) *stream {
 	return s
 }
 
-// addOwnPart takes a part that this node has made, and so has checked.
+// addOwnPart takes a part that this node has made, and so has checked. It ends the stream of any other that took the turn for its own.
 func (r *Receiver) addOwnPart(announced *wire.Part, step *pack.Step, spelled ledger.Lot, runs []namedRun) {
+	if rival := r.streamAt(announced.Position()); rival != nil && rival.streamer != r.Self {
+		r.breakStream(rival, errors.New("this node has the same turn"))
+		r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool { return s == rival })
+	}
 	s := r.addPart(announced)
 	p := s.parts[announced.Index]
 	p.step, p.spelled, p.runs, p.done = step, spelled, runs, true

@@ -144,3 +144,18 @@ func TestPartsAreBoundedAndDroppedWithTheirHeight(t *testing.T) {
 		t.Error("parts outlive their height")
 	}
 }
+
+// A liar's two stories about ceding can make two validators each think that a turn is theirs.
+func TestANodesOwnPartJoinsNoOtherStreamersParts(t *testing.T) {
+	other, r := newRigOf(proposer, maxBatch, equalStakes...), newEqualRig()
+	other.show(2, runOf(10, 1, 0))
+	other.confirm()
+	r.takePart(t, other.lastPart())
+	r.show(3, runOf(20, 2, 0))
+	r.confirm()
+	r.checkRuns()
+	r.Streamer.LastPart(Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: maxBatch, Proposes: true}, r.planner)()()
+	if w := r.follow(nil); len(r.execute(w)) != 2 || w.Proposer != self {
+		t.Errorf("its own part stands for a proposal of %s", w.Proposer)
+	}
+}
