@@ -35,8 +35,8 @@ One simulated validator of ten is 6.6 s of work behind when a lost site makes it
 
 The rest is the work that it owes, which no rule for size can shorten.
 
-On a loaded machine, four validators of half a core each drained 500,000 entries in about 20 s with the limit alone, and no round failed in the last 11 s of that.
+On a loaded machine, four validators of half a core each drained nine tenths of 500,000 entries in 17 s with the limit alone, and no round failed in the last 11 s of that.
 
 ## At the peak
 
-`bench/cost 260000` overloads the five validators that take the posts. On a quiet machine `c1341519` committed 193, 187 and 206 thousand a second. A build with the limit, and with many other changes, committed 172, 183 and 174, for the same CPU a payment. The limit can bind there, since posts that fill a node's cores slow its Ledger lane too. How much of that tenth it costs was not measured on a quiet machine.
+`bench/cost 260000` overloads the five validators that take the posts. On a quiet machine `c1341519` committed 193, 187 and 206 thousand a second. A build with the limit, and with many other changes, committed 172, 183 and 174, for the same CPU a payment. The limit can bind there, since posts that fill a node's cores slow its Ledger lane too. But it is probably not what cost that tenth. On a loaded machine, overloaded validators of one core committed 47 and 45 thousand a second with it, and 37 and 33 with only it switched off. The cause was not found.
