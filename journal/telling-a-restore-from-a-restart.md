@@ -27,7 +27,7 @@ Only the last was built.
 
 A member's *reach* is the length at which its machine last saw the log in a group that signs. It goes to `/dev/shm` after each change, and to the cache folder every 5 s and at exit, on a goroutine of its own. No reader waits for either.
 
-The notes are *whole* if most of the log's members have a reach, and the log has not gone on for 10 s past the longest. A majority noted each reset and closing, so one of them would tell of it. The second condition catches a snapshot of a whole machine, and a machine that the group left long ago.
+The notes are *whole* if most of the log's members have a reach, and the log has not gone on for 10 s past the longest, [outages aside](bugs/a-second-power-cut-hangs-the-anchor.md). A majority noted each reset and closing, so one of them would tell of it. The second condition catches a snapshot of a whole machine, and a machine that the group left long ago.
 
 | The notes | The roll call ends on |
 |---|---|

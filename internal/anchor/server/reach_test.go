@@ -164,3 +164,42 @@ func TestAloneSignsFromNoCopyThatItsMachineKnowsToBeOld(t *testing.T) {
 		})
 	}
 }
+
+// The first cut comes before the last block is noted, and the second before anything more is.
+func TestASecondPowerCutWaitsForNoMoreThanAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, h, all := noted(t)
+		r.keepPolling(service.KeepReachEvery, all...)
+		notes := h.lasting.Clone()
+		r.finalizeAmong(all...)
+		for range 2 {
+			r.end()
+			r.server = nil
+			time.Sleep(time.Minute)
+			h = h.snapshot()
+			h.lasting = notes.Clone()
+			r.bootOn(h)
+			r.keepPolling(4*time.Second, all[:7]...)
+			r.signsAfter(0, true)
+		}
+	})
+}
+
+// Each life is shorter than KeepReachEvery, and together they are longer than the log may go on unnoted.
+func TestShortLivesBetweenPowerCutsAreNoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, h, all := noted(t)
+		for range 12 {
+			h = h.snapshot()
+			r.bootOn(h)
+			r.keepPolling(3*time.Second, all[:7]...)
+			r.signsAfter(time.Second, true)
+			block := r.offer(all[0].log, 0)
+			for range 3 {
+				r.poll(all[:7]...)
+				time.Sleep(100 * time.Millisecond)
+			}
+			r.wantCheckpoint(block)
+		}
+	})
+}

@@ -185,6 +185,7 @@ func (s *server) keepReach(ctx context.Context) {
 		}
 	}
 	defer keep()
+	keep() // no rest follows this one, which is only what the machine recalls
 	for ctx.Err() == nil {
 		s.await(ctx, time.Hour, func(v *view) bool { return v.Reach() != kept })
 		keep()

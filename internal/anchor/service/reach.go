@@ -2,9 +2,11 @@ package service
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
@@ -95,8 +97,17 @@ func (c *call) notesAreWhole() bool {
 	if !listed.IsMajority(hasNotes) || reach < log.First() {
 		return false
 	}
-	unseen := log.Entries(reach, 1)
-	return len(unseen) == 0 || log.Time().Sub(unseen[0].Time) < reachLag
+	return timeRunning(log.Entries(reach, math.MaxInt)) < reachLag
+}
+
+// timeRunning is how long some entries took, up to about reachLag. It leaves out the time before each start, in which no member could note anything.
+func timeRunning(entries []anchor.Entry) (running time.Duration) {
+	for i := 1; i < len(entries) && running < reachLag; i++ {
+		if isStart := entries[i].Token != nil; !isStart {
+			running += entries[i].Time.Sub(entries[i-1].Time)
+		}
+	}
+	return running
 }
 
 // doubt says what a roll call that has its quorums still waits for, or returns "". A rescue may have been saved by only
