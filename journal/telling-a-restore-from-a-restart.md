@@ -44,6 +44,7 @@ The second and third rows wait for protocol 9, since a member of the last releas
 - **A sound member that joins a group of old copies told of no reset,** since its own disk had it, but its reach would have counted. It now tells of its notes until the group signs.
 - **The reach is written again and again, and the other notes once.** A cache that was cleared under a running member would have got back only the reach, and passed for whole. So a reach names the notes that it needs.
 - **A change that the last group may have committed is not in the log until the roll call ends.** A member that had applied it would have barred `--alone` for good, so such changes count as held.
+- **A home keeps its name on another member's machine,** so [it reads that member's notes too](bugs/alone-ignores-another-members-notes.md).
 - **The suspended count.** With half the stake suspended, a third of liars are witnesses by themselves, and the suspended are the new quorum. So their answers are now heard, and needed.
 
 ## Cost

@@ -32,11 +32,11 @@ func (c *Cluster) CloseChain(ctx context.Context, r *recorder.Recorder) error {
 	return err
 }
 
-// forgetClosing deletes the members' notes of it, which would close every later chain of this seed.
-func (c *Cluster) forgetClosing() {
+// forgetNotes deletes the anchors' notes, which would hold back or close every later log of this seed.
+func (c *Cluster) forgetNotes() {
 	cache, _ := os.UserCacheDir() // if there is none, it has no note
 	for _, dir := range []string{sharedMemory(), filepath.Join(cache, "kestrel")} {
-		notes, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf("reset-%v-*.closed", c.Net.Genesis.ChainID())))
+		notes, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf("reset-%v-*", c.Net.Genesis.ChainID())))
 		for _, note := range notes {
 			_ = os.Remove(note) // one that stays fails the next run
 		}

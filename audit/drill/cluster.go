@@ -82,7 +82,7 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 	for _, member := range net.Anchors {
 		c.members = append(c.members, &process{cluster: c, role: "anchor", home: member.Home})
 	}
-	c.forgetClosing()
+	c.forgetNotes()
 	err = c.startMembers()
 	for i, host := range hosts {
 		node := &process{cluster: c, role: "node", home: testnet.Home(dir, i)}
@@ -146,7 +146,7 @@ func (c *Cluster) Close() (crashes []string) {
 		p.kill()
 	}
 	c.wires.close()
-	c.forgetClosing()
+	c.forgetNotes()
 	return c.crashes
 }
 

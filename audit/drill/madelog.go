@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"harbor.example/audit/guest"
@@ -65,8 +63,9 @@ func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.En
 	if err != nil {
 		return nil, err
 	}
+	c.forgetNotes()
 	anchor, err := c.loneAnchor(name)
-	if err := errors.Join(err, writeNextKey(anchor.home), c.forgetLengths()); err != nil {
+	if err := errors.Join(err, writeNextKey(anchor.home)); err != nil {
 		return nil, err
 	}
 	r := &recorder.Recorder{Net: c.Net}
@@ -88,18 +87,6 @@ func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.En
 	}
 	anchor.flags = []string{"--alone"}
 	return anchor, nil
-}
-
-// forgetLengths deletes the notes by which --alone would know that this machine has seen a longer log of the chain.
-func (c *Cluster) forgetLengths() (err error) {
-	cache, _ := os.UserCacheDir() // the anchor does without it too
-	for _, dir := range []string{sharedMemory(), filepath.Join(cache, "kestrel")} {
-		notes, _ := filepath.Glob(fmt.Sprintf("%s/reset-%v-*.entries", dir, c.Net.Genesis.ChainID())) // the pattern is well formed
-		for _, note := range notes {
-			err = errors.Join(err, os.Remove(note))
-		}
-	}
-	return err
 }
 
 // renewAlone runs an anchor without --alone, since the flag counts only at the first start after such a run.

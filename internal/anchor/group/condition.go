@@ -28,6 +28,8 @@ type Condition struct {
 	LostClosing *anchor.Entry `json:"lost_closing,omitempty"`
 	// Reach is the length at which its machine last saw the log, or 0 if that has kept no notes.
 	Reach uint64 `json:"reach,omitempty"`
+	// OthersReach is the longest that other members have left on its machine. That can show a loss, but not rule one out.
+	OthersReach uint64 `json:"others_reach,omitempty"`
 	// QuorumTrip is the round trip within which a quorum of validators reaches it, or 0 if it does not know.
 	QuorumTrip time.Duration `json:"quorum_trip,omitempty"`
 	Upkeep

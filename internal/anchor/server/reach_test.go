@@ -203,3 +203,31 @@ func TestShortLivesBetweenPowerCutsAreNoted(t *testing.T) {
 		}
 	})
 }
+
+// The backup is of another member than the one whose machine is left, and keeps its name.
+func TestAloneHeedsTheNotesOfAnyMemberOnItsMachine(t *testing.T) {
+	for name, rescued := range map[string]bool{"old copy that lacks": false, "a reset that it has signed": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, h, all := noted(t)
+				backup := h.snapshot()
+				if r.finalizeAmong(all...); rescued {
+					r.keepPolling(attendance.RescueAfter+10*time.Second, all[6:]...)
+					r.wantCheckpoint(r.offerForkBlock(all[6:]...))
+				}
+				r.keepPolling(service.KeepReachEvery, all[6:]...)
+				h = h.snapshot().withHomeOf(backup)
+				own := r.cfg.memory().Name
+				for _, note := range must.Get(h.lasting.List()) {
+					must.Do(h.lasting.Rename(note, strings.Replace(note, own, own+"other", 1)))
+				}
+				r.bootOn(h) // the plain run that --alone needs
+				time.Sleep(time.Minute)
+				r.cfg.Alone = true
+				r.bootOn(h)
+				time.Sleep(time.Minute)
+				r.wantWaitingFor(name)
+			})
+		})
+	}
+}

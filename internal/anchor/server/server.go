@@ -202,7 +202,8 @@ func newServer(cfg Config) (*server, error) {
 func (s *server) protocol() release.Protocol { return s.latest.Load().Log().Protocol() }
 
 func (cfg *Config) memory() service.Memory {
-	return service.Memory{Dirs: cfg.Memory, Quick: cfg.QuickMemory, Name: service.MemoryName(cfg.Genesis.ChainID(), cfg.Group.Name)}
+	id := cfg.Genesis.ChainID()
+	return service.Memory{Dirs: cfg.Memory, Quick: cfg.QuickMemory, Name: service.MemoryName(id, cfg.Group.Name), Family: service.MemoryName(id, "")}
 }
 
 func (cfg *Config) member() group.Config {

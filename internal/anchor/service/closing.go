@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -37,14 +38,18 @@ func (m *member) isClosed() bool { return m.authority.Log().Closing() != nil }
 
 // recallClosing checks the signature, since such a note ends a chain.
 func (n *notes) recallClosing() {
-	log := n.authority.Log()
-	e := recall[anchor.Entry](n, n.cfg.Memory.Name+closingNote, "the closing")
-	if e == nil {
-		return
-	}
-	for _, key := range n.cfg.Keys.Publics() {
-		if c, err := e.Closing(); c != nil && err == nil && !log.Keys().HasRetired(key) && e.Verify(log.ChainID(), key, n.cfg.Verifier) == nil {
-			n.closing.entry = e
+	log, highest := n.authority.Log(), chain.Height(0)
+	for _, name := range n.cfg.Memory.names() {
+		e := recall[anchor.Entry](n, name+closingNote, "the closing")
+		if e == nil {
+			continue
+		}
+		signed := func(key chain.Key) bool {
+			return !log.Keys().HasRetired(key) && e.Verify(log.ChainID(), key, n.cfg.Verifier) == nil
+		}
+		isHighest := func(height chain.Height) bool { return n.closing.entry == nil || height > highest }
+		if c, err := e.Closing(); c != nil && err == nil && isHighest(c.Block.Height) && slices.ContainsFunc(n.cfg.Keys.Publics(), signed) {
+			n.closing.entry, highest = e, c.Block.Height
 		}
 	}
 }

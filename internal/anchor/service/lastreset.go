@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -18,6 +19,22 @@ type Memory struct {
 	// Quick is the one among them that needs no disk, or nil.
 	Quick disk.Dir
 	Name  string
+	// Family starts the names of all the chain's members, or is "". A home keeps its name when it is restored on another's machine.
+	Family string
+}
+
+// names returns this member's, and then those of the others that have left notes on this machine.
+func (m Memory) names() []string {
+	names := []string{m.Name}
+	for _, dir := range m.Dirs {
+		files, _ := dir.List() // a folder that can't be read has no notes
+		for _, file := range files {
+			if name, _, _ := strings.Cut(file, "."); m.Family != "" && strings.HasPrefix(name, m.Family) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // notes are what the Memory holds, as this process has read or written it.
@@ -30,6 +47,8 @@ type notes struct {
 	// reach is zero if this machine has never seen the log in a group that signs. keptReach is the last that went to the Quick folder.
 	reach, keptReach Reach
 	reachFails       bool
+	// othersReach is the longest that other members have left here, until the group signs.
+	othersReach uint64
 }
 
 // MemoryName names a member's file.
@@ -74,7 +93,7 @@ func (n *notes) update() {
 	n.rememberReset()
 	n.rememberClosing()
 	if n.isSigning() {
-		n.reach = n.reachAt(n.authority.Agreed().Log.Len)
+		n.reach, n.othersReach = n.reachAt(n.authority.Agreed().Log.Len), 0
 	}
 }
 
@@ -86,8 +105,14 @@ func (n *notes) told() (*anchor.KeptReset, *anchor.Entry) {
 	return n.remembered, n.closing.entry
 }
 
+// recallReset takes another member's only if the log has lost that, and no later one.
 func (n *notes) recallReset() {
-	n.remembered = recall[anchor.KeptReset](n, n.cfg.Memory.Name, "the last reset")
+	for _, name := range n.cfg.Memory.names() {
+		reset, lost := recall[anchor.KeptReset](n, name, "the last reset"), n.lostReset()
+		if name == n.cfg.Memory.Name || (n.authority.Log().HasLost(reset) && (lost == nil || reset.Opening.Index > lost.Opening.Index)) {
+			n.remembered = reset
+		}
+	}
 }
 
 // lostReset returns the remembered reset if the log has lost it, or else nil.

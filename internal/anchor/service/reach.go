@@ -44,6 +44,11 @@ func (n *notes) recallReach() {
 	if reach != nil && held.Reset >= reach.Reset && (held.Closed || !reach.Closed) {
 		n.reach = *reach
 	}
+	for _, other := range n.cfg.Memory.names()[1:] {
+		if reach := recall[Reach](n, other+ReachNote, "the log's length"); reach != nil {
+			n.othersReach = max(n.othersReach, reach.Entries)
+		}
+	}
 }
 
 func (n *notes) reachAt(entries uint64) Reach {
@@ -78,7 +83,10 @@ func (c *call) longestReach() uint64 {
 
 // lostEntries counts those that some member's machine has seen, and that this log will not have.
 func (c *call) lostEntries() uint64 {
-	held, reach := c.authority.Log().Len(), c.longestReach()
+	held, reach := c.authority.Log().Len(), max(c.longestReach(), c.notes.othersReach)
+	for _, m := range c.members() {
+		reach = max(reach, m.OthersReach)
+	}
 	for _, change := range c.state.Carried {
 		held += uint64(len(change.Entries))
 	}

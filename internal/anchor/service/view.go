@@ -49,6 +49,7 @@ type standing struct {
 	lostReset       *anchor.KeptReset
 	lostClosing     *anchor.Entry
 	reach           Reach
+	othersReach     uint64
 	calendar        calendar
 	moves           *remote.Moves
 }
@@ -61,7 +62,7 @@ func (s *Service) View() *View {
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Proofs.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		reach:     s.notes.reach, calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
+		reach:     s.notes.reach, othersReach: s.notes.othersReach, calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
 	now.lostReset, now.lostClosing = s.notes.told()
 	if s.turn != nil {
@@ -100,7 +101,7 @@ func (v *View) Now() time.Time { return v.calendar.date() }
 func (v *View) Condition() group.Condition {
 	return group.Condition{
 		Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead,
-		LostReset: v.lostReset, LostClosing: v.lostClosing, Reach: v.reach.Entries,
+		LostReset: v.lostReset, LostClosing: v.lostClosing, Reach: v.reach.Entries, OthersReach: v.othersReach,
 	}
 }
 
