@@ -7,6 +7,29 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
+// unspentOpenings are the savings of payers whose orders have all gone. A step may take longer to save up than one signing lasts.
+type unspentOpenings map[chain.Key]int32
+
+// mostUnspent bounds the payers that are remembered. Each has had a turn at the ration.
+const mostUnspent = 1 << 14
+
+func (u unspentOpenings) keep(of *payer) {
+	if of.openings == 0 {
+		return
+	}
+	if len(u) >= mostUnspent {
+		clear(u)
+	}
+	u[of.sender.key], of.openings = of.openings, 0
+}
+
+func (u unspentOpenings) giveBack(of *payer) {
+	if len(u) > 0 {
+		of.openings = u[of.sender.key]
+		delete(u, of.sender.key)
+	}
+}
+
 // opens returns how much of the ration of openings a payment needs after the head.
 func (p *Pool) opens(payment *chain.Payment) int {
 	if revokes(payment) {

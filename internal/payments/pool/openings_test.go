@@ -78,6 +78,31 @@ func TestALargeStepKeepsNoOtherNewAccountWaiting(t *testing.T) {
 	}
 }
 
+func TestAStepThatIsSignedAgainKeepsWhatItHasSavedUp(t *testing.T) {
+	const life, lives = 10, 4
+	r, small := scarceOrderRig(t), Shares{Openings: 0.01}
+	rows := make([]tx.Transfer, 5*life*r.Store.HeadRules().NewAccounts/200) // the share of two and a half lives
+	for i := range rows {
+		rows[i] = tx.Transfer{To: key(1 + i), Amount: 1}
+	}
+	before := r.Store.HeadSize()
+	for range lives {
+		envelope := r.Payer(0).Envelope("wages", r.Now.Seconds())
+		envelope.Expiry = envelope.Since + life
+		step := r.Payer(0).One(envelope, tx.Step{Transfers: rows}).Handle()
+		r.hand(step)
+		for range life + 5 {
+			r.runs++
+			r.pool.openings.spent = 2 * openingBurst // others use the rest
+			r.block(r.pool.Cut(r.Now, r.runs, roomy, 10, small).Payments...)
+		}
+		if r.Store.HeadSize() > before {
+			return
+		}
+	}
+	t.Errorf("it has not paid in %d lives", lives)
+}
+
 // Each batch has a fresh ration, so an overdraft of one would be forgotten.
 func TestOffersOfNoShapeOverdrawTheRation(t *testing.T) {
 	for shape, enters := range map[txtest.Shape]bool{txtest.Plain: true, txtest.OneTransfer: true, txtest.Rows: false, txtest.Imports: true} {

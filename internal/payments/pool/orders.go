@@ -17,19 +17,21 @@ type orders struct {
 	// byID has the transactions again, since a batch's entries don't show their slots.
 	byID *hashtable.Table[chain.Hash, entry]
 	// payers are kept apart from the senders of nonce payments, since a key that is about to convert is both.
-	payers *hashtable.Table[chain.Key, payer]
-	sweep  orderSweep
-	waste  orderWaste
+	payers  *hashtable.Table[chain.Key, payer]
+	sweep   orderSweep
+	waste   orderWaste
+	unspent unspentOpenings
 	// Voids and stops count here, in place of Posted and Owned.
 	postedCancels, ownedCancels int
 }
 
 func newOrders() orders {
 	return orders{
-		bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }),
-		byID:   hashtable.New(func(e *entry) chain.Hash { return e.id }),
-		payers: hashtable.New(func(of *payer) chain.Key { return of.sender.key }),
-		waste:  orderWaste{backers: map[chain.Key]flight{}},
+		bySlot:  hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }),
+		byID:    hashtable.New(func(e *entry) chain.Hash { return e.id }),
+		payers:  hashtable.New(func(of *payer) chain.Key { return of.sender.key }),
+		waste:   orderWaste{backers: map[chain.Key]flight{}},
+		unspent: unspentOpenings{},
 	}
 }
 

@@ -86,6 +86,7 @@ func (p *Pool) addPayer(first *arrival) *sender {
 	of := p.stock.payers.take()
 	of.sender.start(first)
 	of.sender.payer = of
+	p.orders.unspent.giveBack(of)
 	p.orders.payers.Add(first.senderHash, of)
 	return &of.sender
 }
@@ -157,6 +158,7 @@ func (p *Pool) settlePayer(s *sender) {
 		}
 	}
 	if s.payer.came == s.payer.left {
+		p.orders.unspent.keep(s.payer)
 		p.orders.payers.Remove(s.hash, s.payer)
 	}
 }
