@@ -35,7 +35,7 @@ One simulated validator of ten is 6.6 s of work behind when a lost site makes it
 
 The rest is the work that it owes, which no rule for size can shorten.
 
-On a loaded machine, four validators of half a core each drained nine tenths of 500,000 entries in 17 s with the limit alone, and no round failed in the last 11 s of that.
+On a loaded machine, four validators of half a core each drained nine tenths of 500,000 entries in 17 s with the limit alone, and no round failed in the last 11 s of that. With the pool's cheaper sweeps too, 436,000, 480,000 and 445,000 drained in 5.0, 5.5 and 6.3 s, with one failed round each.
 
 ## At the peak
 
