@@ -2,7 +2,7 @@
 
 **The question.** `reset-fallback-small` replays 2.65 million payments on two cores a node, and should end 13 s after their holder starts. It took 22 to 26 s at `c1341519`.
 
-**The answer.** With AVX-512 IFMA one run took 11.6 s. With only AVX2 it takes 19 s, and the cores are then the limit. With half of the load as transactions it takes about 36 s.
+**The answer.** With AVX-512 IFMA it took 10.6 and 11.6 s on a fairly busy machine, and 18.4 s on a very busy one. With only AVX2 it takes 19 s, and the cores are then the limit. With half of the load as transactions it takes about 36 s.
 
 The runs below waited less after the reset and after the replay than the scenario does. The holder had five cores while it piled the payments up, since two could not keep up on a slow or busy machine. It had two again for the replay.
 
@@ -27,7 +27,7 @@ These are a newcomer's, on a busy machine with IFMA, from a profile of one run e
 
 The machine was twice as busy during the first. On a calm one that build took 22.4 s.
 
-**The limit** is 18 core-seconds on two cores, and 1.7 s for the holder to load and offer its orphans: 10.7 s. An instalment is now 0.18 s to make, and 0.23 s for three hops, their syncs and the ledger's move. The next orphans are checked during those. There is no long tail, since both newcomers are needed for each vote.
+**The limit** is 18 core-seconds on two cores, and 1.7 s for the holder to load and offer its orphans: about 10.5 s. An instalment is now 0.18 s to make, and 0.23 s for three hops, their syncs and the ledger's move. The next orphans are checked during those. There is no long tail, since both newcomers are needed for each vote.
 
 ## What was changed
 
@@ -43,12 +43,14 @@ The machine was twice as busy during the first. On a calm one that build took 22
 | `c1341519` | Under 10 at the start | 22.4 |
 | With 1 and 2 | About 40 | 16.7 |
 | With 1 to 4 | About 30 | 11.6 |
+| All six | About 20 | 10.6 |
+| All but intents | From 20 to 76 | 13.3 |
 | `c1341519` | About 70 | 21.2 |
 | All six | About 80 | 18.4 |
 | All but intents | About 70 | 18.6 |
 | All, with no limit on slices | About 75 | 19.9 |
 
-The last four were meant to show each change by itself. They show only that none helps much when other programs take the cores, so the gain of each alone is not known.
+The last six were meant to show each change by itself. Intents seem to gain up to 2.7 s, and 3 and 4 together up to 5 s, but the load differed from run to run. None helps much when other programs take the cores.
 
 | A quiet machine with only AVX2, old and new side by side | `c1341519` | `61a17c0c` |
 |---|---|---|
