@@ -165,10 +165,10 @@ In question 15 a rush committed 75,000 to 85,000 a second on half of the cores, 
 
 Among four processes the disks were too quick to refuse a resend, and no restarted node began a snapshot that it did not need. Both showed only among 150. Protocol 9 and its measure of health have never run at that size either. The runs use the reference cluster, with 5,000 registrations and 100,000 resends from each client. One holds proofs for the brief's 800 s, and kills over a third of the stake twice in mid-rollback. Two pile the same 2.4 million up faster: one kills a fifth, so that the chain goes on through the resends, and one kills every node.
 
-**Answer.** See [the brief's case among 150](the-briefs-case.md).
+**Answer.** Yes, but for one node, whose cause was then mended. See [the brief's case among 150](the-briefs-case.md).
 
 ## 19. Does the card day now survive a site that is lost after a rush?
 
 The stall needed a quorum of a hundred survivors with a few that their hosts had robbed. Four processes with one starved never showed it, and one machine can't hold two nodes of 200 million accounts with their cores. The run is the card cluster of question 15.
 
-**Answer.** See [the card day](the-card-day.md).
+**Answer.** It does, and its worst final wait was 2.8 s. See [the card day](the-card-day.md).
