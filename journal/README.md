@@ -139,6 +139,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 
 ## Answers and wallets
 
+- [pages-of-grants](pages-of-grants.md): listing and claiming an account that no one answer holds.
 - [a-crowd-at-a-follower](a-crowd-at-a-follower.md): limits that follow the role, and what 50,000 waiting calls cost.
 - [exporting-exactly-once](exporting-exactly-once.md): the cursor is saved in one step with the rows.
 - [one-feed-of-postings](one-feed-of-postings.md): one rule for every row, proved by whole batches.
@@ -196,7 +197,11 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [formats](formats.md): entries, batches and payments that can grow.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
-- [the-card-day](the-card-day.md): 200 million accounts among 150, and why a site that is lost after a rush stops payments.
+- [the-card-day](the-card-day.md): 200 million accounts among 150, through rushes and a lost site.
+- [the-briefs-case](the-briefs-case.md): a deep reset among 150, with resends and restarts.
+- [cost-of-a-restart](cost-of-a-restart.md): why a start executed the carry again, and what it costs now.
+- [memory-of-a-large-ledger](memory-of-a-large-ledger.md): how 200 million accounts fit in 16 GiB.
+- [sweeps-by-the-block](sweeps-by-the-block.md): why no block costs all that waits.
 - [where-the-time-goes](where-the-time-goes.md): the main job among 150, phase by phase, beside its limit.
 - [what-holds-fast-blocks-back](what-holds-fast-blocks-back.md): the tests that kept the thin wallets, fast blocks and suspension out, with each cause and mend.
 - [parts-of-the-client](parts-of-the-client.md): the Go client in four parts whose calls point one way.
