@@ -69,7 +69,7 @@ func (g *Guest) Listen(ctx context.Context, address string, key spec.Hash, wante
 
 func (g *Guest) config(key spec.Hash) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{"kestrel/8", "kestrel/7", "kestrel/6", "kestrel/5"}, Certificates: []tls.Certificate{g.certificate},
+		MinVersion: tls.VersionTLS13, NextProtos: []string{"kestrel/9", "kestrel/8", "kestrel/7", "kestrel/6", "kestrel/5"}, Certificates: []tls.Certificate{g.certificate},
 		InsecureSkipVerify: true, // certificates are self-signed, so the key is pinned instead
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !ed25519.PublicKey(key[:]).Equal(state.PeerCertificates[0].PublicKey) {
