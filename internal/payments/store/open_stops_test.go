@@ -51,3 +51,24 @@ func TestOpenAReplayedStopEndsALaterSeriesWithItsShortHash(t *testing.T) {
 	}
 	openbug.Expect(t, wrong)
 }
+
+// The second stop meets the first one's record, whose second is now the replay's.
+func TestOpenAReplayedStopKeepsOutALaterStopWithItsShortHash(t *testing.T) {
+	old, f := startFork(t), startFork(t)
+	early, late := old.twinSeries()
+	first, second := old.Signed(early.Stop(early.Placed)), old.Signed(late.Stop(late.Placed))
+	old.fresh(first)
+	old.skip(time.Minute)
+	old.fresh(second)
+	old.want(pays, first, second)
+	f.Now = old.Now.Add(time.Minute)
+	f.owe(paid(first))
+	f.owe(paid(second))
+	f.replay(3)
+	f.want(pays, first)
+	var wrong error
+	if f.outcomeOf(second) != pays {
+		wrong = errors.New("the second stop is left out")
+	}
+	openbug.Expect(t, wrong)
+}
