@@ -84,6 +84,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [signer](signer.md): the key on a second machine, and when the two may trust their record.
 - [replay](replay.md): the ledger says what is owed, and every node makes the same batch of it.
 - [replay-speed](replay-speed.md): where a deep replay's time goes, and how it keeps two cores busy.
+- [replayed-stops](replayed-stops.md): why a replayed stop ends more than it did, and the simple rules that fail.
 - [what-the-replay-cannot-know](what-the-replay-cannot-know.md): the losses that are left, and the designs that would not end them.
 - [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.
 - [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.

@@ -63,4 +63,4 @@ The last six were meant to show each change by itself. Intents seem to gain up t
 
 **With half of the load as transactions** there are twice the entries and instalments. On the busy machine the old build took 53 s and 75 core-seconds, and the new one 36 s and 56. New payments that wait take a quarter of that, with their sweeps, and the collector a seventh. Signatures are only an eighth.
 
-Two of the new builds' four such runs, which had the same seed, also lost one or two payments. The one that was traced is a stop. A stop ends whatever has its short hash of 20 bits and was signed before its batch, and a replay gives it a later batch. The load's busiest sender makes a thousand stops, so about one pair in a run should collide. `TestOpenAReplayedStopEndsALaterSeriesWithItsShortHash` shows that loss in the ledger alone, though the traced stop's twin was not looked for. A fix needs the replay's batch to say when each stop first entered, which changes its format, and was not tried.
+Two of the new builds' four such runs, which had the same seed, also lost one or two payments. The one that was traced is a stop. A stop ends whatever has its short hash of 20 bits and was signed before its batch, and a replay gives it a later batch. The load's busiest sender makes a thousand stops, so about one pair in a run should collide. `TestOpenAReplayedStopEndsALaterSeriesWithItsShortHash` shows that loss in the ledger alone, though the traced stop's twin was not looked for. [Replayed stops](replayed-stops.md) weighs the fixes.
