@@ -61,3 +61,7 @@ A restore on new machines needs `--alone` if over a thirtieth of the stake is aw
 | The anchor is lost while the founders are cut off. Or before that a joiner registers and a reset seats it, which no founder reads. | All founders answer in both. Only an operator at every restore could tell them apart, and he would have to ask the same nodes. |
 | The true validators have all been replaced since the backup, and the new ones answer. Or they are slow, and a set that a second history seated answers. | The first must end, or an old backup would restore nothing. The notes can't choose, since the machines that signed the second history are the ones on which it is undone. |
 | A thief of the anchor's key shows a joiner and a reset that he has forged. Or a true joiner shows them, to machines that were put back with their notes. | The entries must be taken in the second, where they may be the only trace of final blocks. Trusting a note in memory that the log is whole [has lost blocks before](bugs/wiped-quorum-proves-old-log-whole.md), when the anchor went back to a machine that it had left. Taking entries only from a third of the stake would lose a final block that one honest validator of the roll call holds. |
+
+## What a second reader found in the tests
+
+The rule trades liveness for safety: six of the 36 runs of `TestARestoreAtEachStepOfARescueKeepsEveryFinalBlock` used to recover alone, and now need `--alone`. The simulator's power cut also no longer loses a member's notes, as the real one does not. `TestPassingTroubleClosesNothing` and `TestAStandbyLeavesTheLeaseAloneWhileTheAnchorIsDown` depend on that. Two gaps are left. No random fault moves a member to a new machine, and the simulator keeps the newest note through a power cut, where the real one can be 5 s old.

@@ -152,6 +152,9 @@ func (j *judge) unchecked() []string {
 	}
 	refusals := map[string]int{}
 	for _, part := range j.Parts {
+		if jobs := part.Record.Traffic.JobsLeftOut; jobs > 0 {
+			gaps = append(gaps, fmt.Sprintf("%d jobs: they were left out while too many were open", jobs))
+		}
 		if part.Inspection != nil {
 			for code, count := range part.Inspection.Errors {
 				refusals[string(code)] += count

@@ -52,6 +52,7 @@ func (o *office) begin(job func()) {
 	case o.open <- struct{}{}:
 		o.errand(func() { defer func() { <-o.open }(); job() })
 	default:
+		o.with(func() { o.record.Traffic.JobsLeftOut++ })
 	}
 }
 

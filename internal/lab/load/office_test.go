@@ -9,7 +9,7 @@ import (
 )
 
 func TestJobsDoNotPileUpWhileNothingIsFinal(t *testing.T) {
-	o, final := &office{run: &run{}, open: make(chan struct{}, 3)}, make(chan struct{})
+	o, final := &office{run: &run{tracker: &tracker{record: &Record{}}}, open: make(chan struct{}, 3)}, make(chan struct{})
 	var begun atomic.Int32
 	job := func() { begun.Add(1); <-final }
 	for range 10 {
@@ -19,8 +19,8 @@ func TestJobsDoNotPileUpWhileNothingIsFinal(t *testing.T) {
 	o.tasks.Wait()
 	o.begin(job)
 	o.tasks.Wait()
-	if got := begun.Load(); got != 4 {
-		t.Errorf("%d jobs began, want three while they were held and one afterwards", got)
+	if got := begun.Load(); got != 4 || o.record.Traffic.JobsLeftOut != 7 {
+		t.Errorf("%d jobs began and %d were left out; want three while they were held, and one afterwards", got, o.record.Traffic.JobsLeftOut)
 	}
 }
 

@@ -153,6 +153,8 @@ type Traffic struct {
 	GaveUp int `json:"gave_up,omitempty"`
 	// Abandoned counts the payments behind a gap that nodes accepted before the load began.
 	Abandoned int `json:"abandoned,omitempty"`
+	// JobsLeftOut counts those that were due while too many were open.
+	JobsLeftOut int `json:"jobs_left_out,omitempty"`
 	// Refusals counts payments by error code, or under "unreachable".
 	Refusals map[string]int `json:"refusals"`
 	// Queries counts the storm's answers by HTTP status, or under "unreachable" or "skipped".
