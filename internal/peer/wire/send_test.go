@@ -164,6 +164,7 @@ func plainPiece() *store.SnapshotPiece {
 func lastingPiece() *store.SnapshotPiece {
 	p := full[*store.SnapshotPiece]()
 	p.Lasting, _ = (*trie.Trie)(nil).With([]trie.Record{{Value: []byte{1}}}).Cut(0)
+	p.AnchoredLasting.Records.Page = nil // only a client asks for one
 	return p
 }
 
