@@ -83,7 +83,8 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 		written := b.snapshots.newest()
 		room.Free -= written.bodyBytes
 		if written.Changes == nil {
-			room.Ample -= written.bodyBytes
+			// Ample had left out the room for this snapshot already, and must now leave out the next one's.
+			room.Ample -= max(written.bodyBytes+b.NextSnapshotBytes()-files.next, 0)
 		}
 		if !written.served() {
 			return flawIfDamage(b.snapshots.keepServed(keptSnapshots + maxPinned))

@@ -79,12 +79,13 @@ func TestASnapshotsFileThatCannotBeReadCountsAsDamaged(t *testing.T) {
 }
 
 func TestALargeBaseIsCopiedAtOnceIfBothFit(t *testing.T) {
-	for _, bases := range []float64{1.5, 3} {
+	for _, bases := range []float64{1.5, 2.9, 4} {
 		w, dir, options := orderWorld(t, 300, 3), disk.NewMemory(), small
 		options.CopyAtOnceFrom = 1
 		b, tip := w.openSharing(t, dir, options), w.child(w.root)
 		must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()))
-		room := Room{Free: AnyRoom.Free, Ample: int64(bases * float64(b.SnapshotBytes()))}
+		// A node counts no room as ample that its next snapshot needs.
+		room := Room{Free: AnyRoom.Free, Ample: int64(bases*float64(b.SnapshotBytes())) - b.NextSnapshotBytes()}
 		must.Pass(t, b.SaveSnapshot(b.StillFinal(), ForRestarts, room))
 		base := snapshotFiles(dir)[0]
 		if copied := slices.Contains(must.Get(dir.List()), copyPrefix+base); copied != (bases > 2) {
