@@ -48,7 +48,7 @@ After the first starts, those that were not killed again too soon caught up with
 
 **The last of the third run did needless work.** Its host robbed it, so it lacked the carry's last four batches when it was killed. It then went back to the old checkpoint, and executed the whole carry again. `b209816d` mends that, and has not run among 150. That node was not ready when its client's check began, so the check left it out and exited 1.
 
-**What stands in the way.** Once the quorum was back, the chain made only a height a second for 4 to 8 s, so the longest waits are twice the pauses.
+**What stands in the way.** Once the quorum was back, the chain made only a height a second for 4 to 8 s, so the longest waits are well over the pauses. The backlog came spelled out in those batches, and not as runs that had been checked ahead. So its signatures were checked inside each turn: 0.15 to 0.6 s at the proposer, and then 0.25 to 0.65 s at the slowest voters. Owners could send it as runs before the first turn, which was not tried.
 
 ## The calm day
 
