@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/release"
@@ -81,6 +83,9 @@ func (r *Replica) openMachines() (err error) {
 	})
 	r.openFeed()
 	r.openTransfers()
+	if err := r.checker.Resume(r.cfg.Store.Stored); err != nil {
+		return errors.Join(err, r.anchorLog.Close())
+	}
 	r.sources = anchorcopy.NewSources(r.basis.Clock, r.Peers, r.cfg.Seed)
 	r.openProposals()
 	r.openLedger()
@@ -139,7 +144,8 @@ func (r *Replica) openTransfers() {
 	r.Peers = peers.New(r.basis.Self, r.basis.Clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{
 		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Anchor: r.basis.Anchor,
-		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.basis.Log,
+		MayOwe: func(seq uint64) bool { return r.checker.MayOwe(seq) },
+		Relay:  r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.basis.Log,
 		NewSnapshot: func(block chain.Header) catchup.Snapshot {
 			return r.cfg.Store.NewDownload(block, r.basis.Anchor.Anchored()...).WithRoom(r.Upkeep.UntilFull())
 		},
@@ -169,7 +175,7 @@ func (r *Replica) openChecker() {
 		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: r.Fetch.Wants, OrphansPress: func() bool { return r.Orphans.Replay.RunsShort() },
-		Hastens: r.catchUp.Hastens, Read: r.cfg.Store.Batch,
+		Hastens: r.catchUp.Hastens, Read: r.cfg.Store.Batch, Dir: r.cfg.Data,
 	})
 }
 
@@ -240,7 +246,7 @@ func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
-		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time, Memory: r.cfg.MemoryBytes, ProofSaved: r.anchorLog.ProofSaved,
+		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time, Memory: r.cfg.MemoryBytes, ProofSaved: r.anchorLog.ProofSaved, Unchecked: r.checker.HoldsBack,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Replay.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Replay.Keeper.SettledAfter(height) },
 		Listed:       func() (map[chain.Hash]bool, bool) { return r.Orphans.Replay.Keeper.Listed() },

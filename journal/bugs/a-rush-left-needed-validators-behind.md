@@ -8,6 +8,6 @@
 
 **Fix.** [They execute final batches first,](../after-a-rush.md) and check the signatures when they have time. They also give up their turns and senders sooner.
 
-**Cost.** A validator that is behind finds a lying quorum's forged payment later, and not at all if it restarts or prunes the batch first. Signatures that it had checked before it put a batch off are checked twice.
+**Cost.** A validator that is behind finds a lying quorum's forged payment later, and not at all if a short disk makes it delete the batch first. Signatures that it had checked before it put a batch off are checked twice.
 
 **Test.** `TestASiteLostAfterARushWaitsLittleForTheSlowestSurvivor`, `TestOnlyAValidatorHastensAndOnlyThroughFinalBatchesBelowTheHead`, `TestAForgeryThatAHastyDraftSkipsNeverCountsAsChecked` and `TestAHastenedBatchHasItsHashesCheckedFirstAndItsSignaturesLater`. What is left is `TestOpenASiteLostAfterARushWaitsForASurvivorThatCannotHasten`.

@@ -21,7 +21,7 @@ func (m *Machine) Hastens(ref chain.BatchRef) bool {
 	}
 	final := anchored[within-1].Tip
 	_, onPath := f.place(final)
-	return onPath && ref.Seq <= final.Seq
+	return onPath && ref.Seq <= final.Seq && (m.MayOwe == nil || m.MayOwe(ref.Seq))
 }
 
 // InHaste reports that the next batch to execute is such a one. Checks for later batches then wait, since most will be final by their turn.

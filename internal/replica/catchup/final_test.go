@@ -32,5 +32,8 @@ func TestOnlyAValidatorHastensAndOnlyThroughFinalBatchesBelowTheHead(t *testing.
 		if r.Hastens(chain.BatchRef{ID: chain.Hash{1}, Seq: 3}) || r.InHaste() != (c.through > 0) {
 			t.Errorf("%s: it hastens a rival of a final batch, or errs on the next", name)
 		}
+		if r.MayOwe = func(uint64) bool { return false }; r.Hastens(r.Batches[1].Ref()) || r.InHaste() {
+			t.Errorf("%s: it hastens a batch that the next start would not check", name)
+		}
 	}
 }

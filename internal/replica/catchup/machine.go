@@ -24,6 +24,9 @@ type Anchor interface {
 
 // Config is what a Machine reads, and whom it asks.
 type Config struct {
+	// MayOwe, unless it is nil, reports that the next start would know to check a batch that is hastened now.
+	MayOwe func(seq uint64) bool
+
 	Clock  *alarm.Alarm
 	Peers  *peers.Table
 	Chain  chainstate.Reader

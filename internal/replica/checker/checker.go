@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	// Hastens reports that a batch may be executed before its signatures are checked. Read returns it once it is stored.
 	Hastens func(chain.BatchRef) bool
 	Read    func(chain.Hash) (*chain.Batch, error)
+	// Dir keeps what is owed, and a forgery that was found, for the next start.
+	Dir disk.Dir
 	// Refetch says that every body that came was wrong, and Invalid that the batch itself is.
 	Refetch func(chain.BatchRef)
 	Invalid func(chain.BatchRef, error)
@@ -55,6 +58,9 @@ type Checker struct {
 	orphans *jobs.Spare[chain.Key]
 	senders map[chain.Key]*sender
 	owed    owed
+	mark    mark
+	// forged has the numbers of the batches that failed on a signature, and may yet be anchored.
+	forged map[chain.Hash]uint64
 }
 
 // A line is for a batch of the chain, or for an orphan that the replay has fetched.
@@ -65,7 +71,7 @@ type line struct {
 
 // New returns an idle checker.
 func New(cfg Config) *Checker {
-	c := &Checker{cfg: cfg, inLine: map[line][]func(){}, senders: map[chain.Key]*sender{}}
+	c := &Checker{cfg: cfg, inLine: map[line][]func(){}, senders: map[chain.Key]*sender{}, forged: map[chain.Hash]uint64{}}
 	c.orphans = jobs.NewSpare(cfg.Jobs, cfg.Cores, c.nextSliceOf)
 	return c
 }
@@ -125,6 +131,7 @@ func (c *Checker) settle(k *check) {
 		}
 		retry(waiting)
 	default:
+		c.noteIfForged(k.ref, k.err)
 		c.cfg.Invalid(k.ref, k.err)
 	}
 }

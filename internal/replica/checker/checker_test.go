@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
@@ -23,6 +24,7 @@ const (
 type rig struct {
 	*Checker
 	chain.Verifier
+	dir                     *disk.Memory
 	queue                   *jobstest.Queue
 	known                   *chainstate.State
 	isOld, wanted, expected bool
@@ -37,10 +39,12 @@ func (r *rig) Forged(claims []chain.Claim) []int {
 	return keys.Verifier{}.Forged(claims)
 }
 
-func newRig() *rig {
-	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true, stored: map[chain.Hash]*chain.Batch{}}
+func newRig() *rig { return newRigOn(disk.NewMemory()) }
+
+func newRigOn(dir *disk.Memory) *rig {
+	r := &rig{dir: dir, queue: jobstest.New(), known: chainstate.New(), wanted: true, stored: map[chain.Hash]*chain.Batch{}}
 	r.Checker = New(Config{
-		Lot: lot, Cores: rigCores, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
+		Dir: dir, Lot: lot, Cores: rigCores, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
 		Old:          func(chain.BatchRef) bool { return r.isOld },
 		Wanted:       func(chain.BatchRef) bool { return r.wanted },
 		Expected:     func(chain.BatchRef) bool { return r.expected },

@@ -96,6 +96,7 @@ func (c *Checker) openFresh(k *check) {
 
 // Step starts the next lot of each long check that is wanted, and drops those that no proposal can still need.
 func (c *Checker) Step() {
+	c.advanceMark()
 	c.long = slices.DeleteFunc(c.long, func(k *check) bool {
 		switch {
 		case k.running:

@@ -40,7 +40,10 @@ func (m *Machine) retains(block chain.Header) bool {
 	if steps := m.newlyFinal.asOf(m.now()); len(steps) > 0 && block.Height >= steps[0].first {
 		return true
 	}
-	return m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor
+	if m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor {
+		return true
+	}
+	return m.cfg.Unchecked != nil && m.cfg.Unchecked(block.Tip.Seq)
 }
 
 func (m *Machine) mayPrune() uint64 {

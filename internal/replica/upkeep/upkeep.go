@@ -60,6 +60,8 @@ type Config struct {
 	MayPrune    func() uint64
 	// Archived returns the newest batch up to which the chain's archives have all that this node keeps.
 	Archived func() uint64
+	// Unchecked, unless it is nil, reports that signatures up to a batch have yet to be checked.
+	Unchecked func(through uint64) bool
 	// Memory is the machine's, in bytes, or 0 if that is not known.
 	Memory uint64
 	// ProofSaved reports that the entry which anchors a block is on this node's disk.

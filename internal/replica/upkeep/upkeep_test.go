@@ -211,6 +211,8 @@ func TestWhatKeepsHistory(t *testing.T) {
 		"but not on a short disk":    {func(r *rig) { r.m.SetDisk(short) }, 7},
 		"an archive lags":            {func(r *rig) { r.archived = 3 }, 2},
 		"even on a short disk":       {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
+		"a batch is unchecked":       {func(r *rig) { r.m.cfg.Unchecked = func(seq uint64) bool { return seq >= 3 } }, 2},
+		"unless the disk is short":   {func(r *rig) { r.m.SetDisk(short); r.m.cfg.Unchecked = func(uint64) bool { return true } }, 7},
 		"it is recent":               {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
 	} {
 		r := newRig(t)

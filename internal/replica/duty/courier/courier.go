@@ -69,7 +69,7 @@ func (c *Courier) Step() {
 		c.RunBeside(s.Tray.NextCheck())
 		c.RunBeside(s.Owner.NextCheck())
 	}
-	if c.Checker.Owes() && !finishing && c.hasTimeToSpare() {
+	if c.Checker.Owes() && (c.Checker.Overdue() || (!finishing && c.hasTimeToSpare())) {
 		c.Checker.CheckOwed()
 	}
 	c.RunAndSend(s.Runs.NextResend(c.Planner))

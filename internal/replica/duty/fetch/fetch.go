@@ -123,6 +123,7 @@ func (f *Fetcher) doom(tip, invalid chain.BatchRef) {
 	case tip != f.Chain.Head().Tip:
 		f.Invalid(tip, errors.New("it descends from an invalid batch"))
 	case invalid.Seq <= f.Anchor.Checkpoint().Tip.Seq:
+		f.Checker.StopIfForged(invalid)
 		f.Jobs.Fail(fmt.Errorf("batch %s is anchored but invalid: a quorum is faulty, or this node's ledger is damaged", invalid.ID))
 	}
 }
