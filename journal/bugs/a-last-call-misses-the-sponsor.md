@@ -6,7 +6,7 @@
 
 **Cause.** A transaction waits behind the earlier entries of its payer and of its sponsor, but a last call was passed on only to the payer.
 
-**Fix.** From protocol 9 it is passed on to both.
+**Fix.** From protocol 9 it is passed on to both, and to the payers of that sponsor's earlier transactions.
 
 **Cost.** The sponsor's earlier orders pass the hole sooner than their own last call.
 
