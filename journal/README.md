@@ -137,6 +137,7 @@ Read [a reset, by example](../docs/protocol.md#a-reset-by-example) first. Then t
 - [transactions-in-a-node](transactions-in-a-node.md): a transaction travels as an order does, with its bytes attached.
 - [transactions-at-a-rush](transactions-at-a-rush.md): 100,000 payments a second among 200 million accounts, half of them transactions.
 - [cpu-of-a-transaction](cpu-of-a-transaction.md): a flat profile, what the fixes have cost, and a cheaper check of fetched batches.
+- [what-the-fixes-cost-in-cpu](what-the-fixes-cost-in-cpu.md): the same CPU for a payment, a lower peak, and two guesses that failed.
 
 ## Answers and wallets
 
