@@ -25,3 +25,8 @@ Three testers, all models, read these changes and ran them on four or five nodes
 - A line of over 1,024 orphans whose holder dies midway might lose open arrears, as a damaged orphan does.
 - A restarted proposer seems to forget open conversions, and may name a run that voters hold back.
 - No replay on real processes reached the limits on rows and memory.
+- A last call reaches a transaction's sponsor even if only its payer signed. With a busy sponsor, one call lets many users' orders pass a hole.
+
+## The simulator's end check
+
+A second reader found it stricter than `1d6938b0` on causes, and looser on time. An excused payment may now wait for its whole life, as the manual says. A new nonce payment that lacks its money is excused too. A revoked payment that is followed can miss its last call, expire and pass. A check for that was written, but no seed failed it even with the last call taken out, so it was left out.
